@@ -105,6 +105,26 @@ def test_the_next_decision_waits_for_an_interrupted_one(
     assert clock.now() - start >= 8
 
 
+def test_a_restore_is_dated_unless_its_node_takes_no_date(stubs: Stubs) -> None:
+    refusal = Reply({"error": "malformed", "message": "unknown query parameter sent_at; this call takes none"}, 400)
+    stub = stubs(first(refusal, Reply({"id": "r"})))
+    assert Client(stub.url, "key").call("POST", "/v1/restores", {}) == {"id": "r"}
+    assert [seen.query for seen in stub.seen] == [{"sent_at": str(NOW)}, {}]
+
+
+def test_events_leave_nodes_that_answer_but_cannot_save(stubs: Stubs, clock: Clock) -> None:
+    def cut_off(_: Seen) -> Reply:
+        clock.sleep(7)
+        return Reply({"results": [RETRY]})
+
+    one, other, sound = stubs(cut_off), stubs(cut_off), stubs(saved)
+    for stub in (one, other, sound):
+        stub.route_to(one.url, other.url, sound.url)
+    client = Client(one.url, "key")
+    client.refresh_routes()
+    assert client.send([("shop", link(1))])[0].saved
+
+
 def test_a_decision_goes_to_a_node_that_has_the_time(stubs: Stubs) -> None:
     starting, other = stubs(saved), stubs(saved)
     starting.fixed["/v1/key"] = {}

@@ -45,6 +45,7 @@ class Backlog:
         self.goes_alone = False
         self.not_before = 0.0
         self.in_doubt_until = 0.0
+        self.blamed: frozenset[str] = frozenset()
         self.troubled_since: float | None = None
         self._backoff = FIRST_PAUSE_SECONDS
         self._has_shrunk = False
@@ -58,6 +59,7 @@ class Backlog:
         self.limit = max(self.limit, count + (count // 4 + 1 if self._has_shrunk else count))
         self.goes_alone = False
         self.troubled_since = None
+        self.blamed = frozenset()
         self._backoff = FIRST_PAUSE_SECONDS
 
     def shrink(self, sent: int) -> None:

@@ -45,6 +45,8 @@ class Call(Generic[T]):
     handles: str | None = None
     # Until when one of its attempts may still take effect.
     in_doubt_until: float = 0
+    # The nodes to try last.
+    blamed: frozenset[str] = frozenset()
 
 
 class _Clock(msgspec.Struct):
@@ -93,7 +95,7 @@ class Caller:
         patience = min(FIRST_LOOKUP_SECONDS, retry_for / 2) if call.kind is Kind.LOOKUP else self.timeout
         backoff = FIRST_BACKOFF_SECONDS
         upload = 0
-        blamed: set[str] = set()
+        blamed = set(call.blamed)
         reported = None
         while True:
             nodes = self.router.ranked(call.way(self.router.routes()), blamed)
@@ -130,17 +132,25 @@ class Caller:
         # A long body is dated for when it will have arrived, or on a slow line it would always be too late.
         transfer = min(len(call.request.body) // SLOWEST_BYTES_PER_SECOND, seconds)
         sent_at = None if now is None else now + int(1000 * transfer)
-        request = replace(call.request, query={**call.request.query, "sent_at": sent_at})
         before = call.in_doubt_until
         call.in_doubt_until = max(before, monotonic() + transfer + EXPIRY_SECONDS)
         try:
-            return replace(self.router.send(node, request, seconds), expiry=call.in_doubt_until)
+            return replace(self._send_dated(node, call.request, sent_at, seconds), expiry=call.in_doubt_until)
         except IdgraphError as error:
             if not may_still_arrive(error) and error.code != "unavailable":
                 call.in_doubt_until = before
             elif call.kind is Kind.ADMINISTRATIVE:
                 sleep_until(call.in_doubt_until)
             raise
+
+    def _send_dated(self, node: str, request: Request[T], sent_at: int | None, seconds: float) -> Answer[T]:
+        try:
+            return self.router.send(node, replace(request, query={**request.query, "sent_at": sent_at}), seconds)
+        except IdgraphError as error:
+            # Release 0.5.0 takes no date with a restore.
+            if error.status != 400 or not error.message.startswith("unknown query parameter sent_at"):
+                raise
+        return self.router.send(node, request, seconds)
 
     def _cluster_time(self, nodes: Sequence[str], seconds: float) -> tuple[str, int | None]:
         """A node has none until it has reached its peers. An operator must be able to act even if none has."""

@@ -19,9 +19,7 @@ from ._transport import Query, Request, Transport
 from ._writer import Writer
 
 _URL = re.compile(r"https?://[^/?#@\s]+")
-_TAKES_SENT_AT = re.compile(
-    r"/v1/(events|tenants/[^/]+(/(events|recover|quota|keys.*))?|(keys|cluster|nodes|backup).*)"
-)
+_POSTED_READ = re.compile(r"/v1(/tenants/[^/]+)?/(resolve|changes)")
 
 
 class Client:
@@ -91,7 +89,7 @@ class Client:
         method, query = method.upper(), query or {}
         wait = float(str(query.get("wait") or (body or {}).get("wait") or 0))
         json = b"" if body is None else msgspec.json.encode(dict(body))
-        kind = Kind.ADMINISTRATIVE if method != "GET" and _TAKES_SENT_AT.fullmatch(path) else Kind.PLAIN
+        kind = Kind.PLAIN if method == "GET" or _POSTED_READ.fullmatch(path) else Kind.ADMINISTRATIVE
         return self._caller.call(Call(Request(method, path, msgspec.json.decode, query, json, wait), kind)).value
 
     def refresh_routes(self) -> None:

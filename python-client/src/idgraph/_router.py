@@ -68,7 +68,13 @@ class Router:
                 self._avoid(node)
             raise
         self._failed_until.pop(node, None)
+        answer.node = node
         return answer
+
+    def blame(self, node: str, blamed: frozenset[str]) -> frozenset[str]:
+        """Adds a node that answered, but could not do its work. Once all have failed, each gets another turn."""
+        self._avoid(node)
+        return frozenset() if blamed | {node} >= self._is_away.keys() else blamed | {node}
 
     def _avoid(self, node: str) -> None:
         self._failed_until[node] = monotonic() + REFRESH_SECONDS

@@ -43,6 +43,7 @@ class Answer(Generic[T]):
     retry_after: float
     # For a dated call, the monotonic time after which none of its attempts can take effect.
     expiry: float = 0
+    node: str = ""
 
 
 class _Rejection(msgspec.Struct):

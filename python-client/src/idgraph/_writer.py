@@ -103,7 +103,8 @@ class Writer:
             b"".join([part.lines() for part in parts]),
         )
         ops = {event.op for part in parts for event, _ in part.events}
-        return Call(request, Kind.PLAIN if ops == {"link"} else Kind.DECISIONS, way, handles="over_quota")
+        kind = Kind.PLAIN if ops == {"link"} else Kind.DECISIONS
+        return Call(request, kind, way, handles="over_quota", blamed=first.blamed)
 
     def _answered(self, part: Part, results: list[Result], answer: Answer[list[Result]]) -> None:
         """A tenant's saved events are a prefix of its valid ones. All from the first that is not go again."""
@@ -119,6 +120,9 @@ class Writer:
         if unsaved and unsaved.status == "retry":
             code = unsaved.reason or "unavailable"
             status = 429 if code in ("overloaded", "over_quota") else 503
+            if status == 503:
+                # A node that is cut off together with another answers so, and does not fail the call.
+                backlog.blamed = self._caller.router.blame(answer.node, backlog.blamed)
             # Even after a 429, since an earlier attempt of the same call may have had no answer.
             backlog.in_doubt_until = max(backlog.in_doubt_until, answer.expiry)
             self._postpone(part, IdgraphError(status, code, unsaved.message or code, answer.retry_after))

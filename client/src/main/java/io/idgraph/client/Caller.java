@@ -191,7 +191,8 @@ final class Caller {
         // A long body is dated for when it will have arrived, or on a slow line it would always be too late.
         Duration transfer = Collections.min(List.of(
                 Http.slowestTransferOf(call.request().body().length), Duration.ofNanos(Math.max(0, end.nanosLeft()))));
-        Request request = call.requestUntil(end).takingLonger(upload);
+        Request undated = call.requestUntil(end).takingLonger(upload);
+        Request request = undated;
         if (time.millis().isPresent() && !request.saysWhenSent()) {
             request = request.with("sent_at", time.millis().getAsLong() + transfer.toMillis());
         }
@@ -200,6 +201,9 @@ final class Caller {
         Deadline before = doubt.end;
         doubt.end = before.orLater(expiry);
         Http.Answer<T> answer = send(time.node(), request, call, end);
+        if (answer.failure() != null && answer.failure().refusesDate()) {
+            answer = send(time.node(), undated, call, end);
+        }
         IdgraphException failure = answer.failure();
         if (failure != null && !failure.leavesDoubt()) {
             doubt.end = before;

@@ -230,7 +230,8 @@ final class Http {
                 status,
                 error.path("error").asText(FOREIGN + status),
                 error.path("message").asText("HTTP status " + status),
-                null);
+                null,
+                error.path("as_of").asLong(IdgraphException.NO_POSITION));
         long seconds = head.headers()
                 .firstValue("Retry-After")
                 .filter(value -> value.matches("\\d{1,6}"))

@@ -14,14 +14,21 @@ public final class IdgraphException extends RuntimeException {
     static final Duration OVER_QUOTA_PAUSE = Duration.ofSeconds(1);
 
     static final String OVER_QUOTA = "over_quota";
+    static final long NO_POSITION = -1;
 
     private static final long serialVersionUID = 1;
 
     private final int status;
     private final String code;
+    private final long asOf;
 
     IdgraphException(int status, String code, String message, @Nullable Throwable cause) {
+        this(status, code, message, cause, NO_POSITION);
+    }
+
+    IdgraphException(int status, String code, String message, @Nullable Throwable cause, long asOf) {
         super(message, cause);
+        this.asOf = asOf;
         this.status = status;
         this.code = code;
     }
@@ -78,6 +85,21 @@ public final class IdgraphException extends RuntimeException {
         return status == 401
                 || code.equals(Http.UNTRUSTED)
                 || (code.startsWith(Http.FOREIGN) && status != 413 && !isTemporary());
+    }
+
+    /** The position at which a read found nothing, or {@link #NO_POSITION}. */
+    long asOf() {
+        return asOf;
+    }
+
+    /** Release 0.5.0 takes no date with a restore. */
+    boolean refusesDate() {
+        return status == 400 && String.valueOf(getMessage()).startsWith("unknown query parameter sent_at");
+    }
+
+    /** Whether the quota would refuse so large a request after any wait. */
+    boolean exceedsWholeQuota() {
+        return isOverQuota() && String.valueOf(getMessage()).contains("at once are too many");
     }
 
     boolean isOverQuota() {

@@ -25,6 +25,7 @@ final class Lookup {
     private final List<LookupQueue> tried = new ArrayList<>(2);
     private final List<LookupQueue> unanswered = new ArrayList<>(2);
     private volatile boolean isRepeat;
+    private volatile int togetherMax = Integer.MAX_VALUE;
     private volatile Lane ownLane = Lane.QUICK;
     private volatile @Nullable URI lastToGiveUp;
     private Duration pause;
@@ -52,6 +53,19 @@ final class Lookup {
 
     String identifier() {
         return identifier;
+    }
+
+    String tenant() {
+        return tenant;
+    }
+
+    /** How many of its tenant's lookups may be in its request. */
+    int togetherMax() {
+        return togetherMax;
+    }
+
+    void wasOneOfTooMany(int together) {
+        togetherMax = Math.max(1, together / 2);
     }
 
     boolean isOver() {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -138,12 +139,19 @@ final class LookupQueue {
     private List<Lookup> takeBatch() {
         List<Lookup> batch = new ArrayList<>();
         int characters = 0;
+        Map<String, Integer> heldBack = new HashMap<>();
         while (!waiting.isEmpty() && batch.size() < LOOKUPS_MAX && characters < CHARACTERS_MAX) {
             Lookup next = waiting.removeFirst();
-            if (!next.isOver()) {
-                batch.add(next);
-                characters += next.identifier().length();
+            if (next.isOver()) {
+                continue;
             }
+            if (next.togetherMax() < LOOKUPS_MAX
+                    && heldBack.merge(next.tenant(), 1, Integer::sum) > next.togetherMax()) {
+                waiting.addFirst(next);
+                break;
+            }
+            batch.add(next);
+            characters += next.identifier().length();
         }
         return batch;
     }
@@ -156,6 +164,7 @@ final class LookupQueue {
             batch.forEach(lookup -> lookup.failed(this, failure, null, answer.retryAfter()));
             return;
         }
+        thinOutIfTooMany(batch, answers);
         for (int i = 0; i < batch.size(); i++) {
             deliver(
                     batch.get(i),
@@ -163,6 +172,21 @@ final class LookupQueue {
                     answers.profiles().get(i),
                     answers.asOf().get(asked.get(i).tenant()));
         }
+    }
+
+    /** Sent together again, they would be refused for ever. */
+    private static void thinOutIfTooMany(List<Lookup> batch, Answers answers) {
+        Map<String, List<Lookup>> byTenant = new HashMap<>();
+        for (int i = 0; i < batch.size(); i++) {
+            Found found = answers.profiles().get(i);
+            if (found != null
+                    && found.error() != null
+                    && IdgraphException.ofPart(found.error(), found.message()).exceedsWholeQuota()) {
+                byTenant.computeIfAbsent(batch.get(i).tenant(), unused -> new ArrayList<>())
+                        .add(batch.get(i));
+            }
+        }
+        byTenant.values().forEach(refused -> refused.forEach(lookup -> lookup.wasOneOfTooMany(refused.size())));
     }
 
     private static Answers read(Http.Answer<byte[]> answer, int count) {

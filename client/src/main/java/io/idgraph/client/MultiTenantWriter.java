@@ -2,11 +2,14 @@ package io.idgraph.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Batches a stream of events for any number of tenants, in requests that they share. Thread-safe.
@@ -32,13 +35,20 @@ public final class MultiTenantWriter implements AutoCloseable {
             boolean mayWait = group.trouble() != TenantBacklog.Trouble.NONE
                     || !caller.policy().allowsRetries();
             Request request = format.request().under(Request.get("v1"));
-            return new BatchSender(body -> caller.call(new RoutedCall<>(
-                            caller.router().toCell(group.cell()),
+            Router.Way way = caller.router().toCell(group.cell());
+            var lastNode = new AtomicReference<URI>();
+            List<Result> results = new BatchSender(body -> caller.call(new RoutedCall<>(
+                            blamed -> lastNode.updateAndGet(unused -> way.pick(blamed)),
                             request.withBody(body),
                             Http.WHOLE,
                             caller.policy().deadline(null),
                             mayWait ? RoutedCall.NODE_WAIT : FIRST_ATTEMPT)))
                     .send(events);
+            // A node that is cut off together with another answers so, and does not fail the call.
+            if (results.stream().anyMatch(result -> "unavailable".equals(result.reason()))) {
+                caller.router().moveOnFrom(Objects.requireNonNull(lastNode.get()));
+            }
+            return results;
         }
 
         @Override

@@ -19,8 +19,7 @@ public record Request(String method, String target, byte[] body, Duration longPo
     private static final Pattern TENANT = Pattern.compile("/v1/tenants/([^/?]+)");
     private static final Pattern HISTORY = Pattern.compile("/v1/tenants/[^/?]+/(log|changes)(\\?.*)?");
     private static final Pattern EVENTS = Pattern.compile("/v1(/tenants/[^/?]+)?/events(\\?.*)?");
-    private static final Pattern ADMINISTRATIVE =
-            Pattern.compile("/v1/(tenants/[^/?]+(/recover|/keys.*)?|(keys|cluster|nodes).*)(\\?.*)?");
+    private static final Pattern POSTED_READ = Pattern.compile("/v1(/tenants/[^/?]+)?/(resolve|changes)(\\?.*)?");
 
     public static Request get(String... path) {
         return of("GET", path);
@@ -70,7 +69,9 @@ public record Request(String method, String target, byte[] body, Duration longPo
 
     /** Whether it changes something, and is not events. */
     boolean isAdministrative() {
-        return !method.equals("GET") && ADMINISTRATIVE.matcher(target).matches();
+        return !method.equals("GET")
+                && !postsEvents()
+                && !POSTED_READ.matcher(target).matches();
     }
 
     boolean saysWhenSent() {

@@ -133,11 +133,16 @@ final class Router {
         }
         avoided.failed(node, failure.status() == IdgraphException.NO_ANSWER);
         nextFetch = nextFetch.orSooner(Deadline.in(stretched(REFRESH_AFTER_FAILURE)));
+        moveOnFrom(node);
+        return answer;
+    }
+
+    /** The calls that have no route go to the next node from now on, if they went to this one. */
+    void moveOnFrom(URI node) {
         if (node.equals(fallback)) {
             int next = seeds.indexOf(node) + 1;
             fallback = bestOf(Stream.concat(seeds.stream().skip(next), everyNode()), Set.of(node));
         }
-        return answer;
     }
 
     /** Those nodes were at fault, and not the tenant. If they are cut off, so may be the one that gave the routes. */

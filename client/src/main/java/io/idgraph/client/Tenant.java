@@ -313,6 +313,9 @@ public final class Tenant {
                 session.admitRead(asOf.applyAsLong(answer), atLeast);
                 return answer;
             } catch (IdgraphException e) {
+                if (e.asOf() != IdgraphException.NO_POSITION) {
+                    session.admitRead(e.asOf(), atLeast);
+                }
                 if (!session.dropIfAhead(e, atLeast, options)) {
                     throw e;
                 }
@@ -343,7 +346,12 @@ public final class Tenant {
     }
 
     private byte[] decide(Request request) {
-        return caller.call(routed(request, Http.WHOLE).ofDecisions());
+        try {
+            return caller.call(routed(request, Http.WHOLE).ofDecisions());
+        } catch (IdgraphException e) {
+            observe(e.asOf());
+            throw e;
+        }
     }
 
     private <T> RoutedCall<T> routed(Request request, BodyHandler<T> handler) {

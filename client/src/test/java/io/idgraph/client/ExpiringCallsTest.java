@@ -51,6 +51,36 @@ class ExpiringCallsTest {
     }
 
     @Test
+    void soDoesEveryOtherChangeButNoRead() {
+        node.behaviour = call -> Reply.ok("{'now':5}");
+        IdgraphClient client = node.client().build();
+
+        client.call(Request.of("POST", "v1", "restores"));
+        client.call(Request.of("DELETE", "v1", "backup"));
+        client.call(Request.of("PUT", "v1", "tenants", "resolve", "quota"));
+        client.call(Request.of("POST", "v1", "changes"));
+
+        assertThat(node.targets())
+                .filteredOn(target -> !target.equals(KEY))
+                .containsExactly(
+                        "/v1/restores?sent_at=5",
+                        "/v1/backup?sent_at=5",
+                        "/v1/tenants/resolve/quota?sent_at=5",
+                        "/v1/changes");
+    }
+
+    @Test
+    void aNodeOfTheLastReleaseGetsItsRestoreUndated() {
+        var refusal =
+                new Reply(400, "{\"error\":\"malformed\",\"message\":\"unknown query parameter sent_at\"}", "0", false);
+        node.behaviour = call -> call.target().contains("sent_at") ? refusal : Reply.ok("{'now':5}");
+
+        node.client().build().call(Request.of("POST", "v1", "restores"));
+
+        assertThat(node.targets()).containsExactly(KEY, "/v1/restores?sent_at=5", "/v1/restores");
+    }
+
+    @Test
     void aFailureIsReportedOnlyOnceItsAttemptsHaveExpired() {
         node.behaviour = call -> {
             if (call.target().equals(KEY)) {

@@ -55,11 +55,12 @@ public final class FeedCommands {
 
         @Override
         JsonNode page(Tenant tenant, Request request) {
-            JsonNode page;
-            do {
-                page = tenant.call(follow ? request.waiting(LONG_POLL) : request);
-            } while (follow && page.path("changes").isEmpty());
-            return page;
+            return tenant.call(follow ? request.waiting(LONG_POLL) : request);
+        }
+
+        @Override
+        boolean follows() {
+            return follow;
         }
     }
 
@@ -81,6 +82,11 @@ public final class FeedCommands {
             this.field = field;
         }
 
+        /** Whether it goes on after an empty page. That has a newer cursor, and the last one may be purged. */
+        boolean follows() {
+            return false;
+        }
+
         /** It has no entries at the end. */
         JsonNode page(Tenant tenant, Request request) {
             return tenant.call(request);
@@ -96,7 +102,9 @@ public final class FeedCommands {
                     .withRootValueSeparator("\n")
                     .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
                     .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
-            for (JsonNode page = join(next); !page.path(field).isEmpty(); page = join(next)) {
+            for (JsonNode page = join(next);
+                    !page.path(field).isEmpty() || (follows() && left > 0);
+                    page = join(next)) {
                 left -= page.path(field).size();
                 // The next page is fetched while this one is printed.
                 next = fetch(tenant, endOf(page), left);
@@ -109,7 +117,7 @@ public final class FeedCommands {
 
         /** The effective log has no cursors. */
         private String endOf(JsonNode page) {
-            JsonNode last = page.path(field).get(page.path(field).size() - 1);
+            JsonNode last = page.path(field).path(page.path(field).size() - 1);
             return page.path("cursor").asText(last.path("position").asText());
         }
 

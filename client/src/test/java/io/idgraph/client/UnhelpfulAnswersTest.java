@@ -1,0 +1,69 @@
+package io.idgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.client.FakeNode.Reply;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What the client learns from answers that do not give it what it asked for. */
+class UnhelpfulAnswersTest {
+    @AutoClose
+    private final FakeNode node = new FakeNode();
+
+    @AutoClose
+    private final FakeNode cutOff = new FakeNode();
+
+    @Test
+    void aReadThatFindsNothingRaisesThePosition() {
+        Tenant shop = node.client().build().tenant("shop");
+
+        node.behaviour = call -> new Reply(410, "{\"error\":\"profile_ended\",\"as_of\":7}", "0", false);
+        assertThatThrownBy(() -> shop.profile("p", true)).isInstanceOf(IdgraphException.class);
+        assertThat(shop.position()).isEqualTo(7);
+
+        node.behaviour = call -> new Reply(404, "{\"error\":\"unknown_identifier\",\"as_of\":9}", "0", false);
+        assertThat(shop.subject("login:ada")).isEmpty();
+        assertThat(shop.position()).isEqualTo(9);
+    }
+
+    @Test
+    void aWriterLeavesANodeThatAnswersButCannotSave() {
+        cutOff.behaviour = call -> Reply.ok("{'results':[{'status':'retry','reason':'unavailable'}],'retry':1}");
+        // Each client begins with a random one of its URLs.
+        while (cutOff.calls.isEmpty()) {
+            IdgraphClient client = IdgraphClient.builder(List.of(node.url(), cutOff.url()), "key")
+                    .routeToLeaders(false)
+                    .retryFor(Duration.ofSeconds(20))
+                    .build();
+
+            assertThat(client.writer()
+                            .add("shop", Event.link(3, "cookie:c"))
+                            .join()
+                            .position())
+                    .isEqualTo(3);
+        }
+    }
+
+    @Test
+    void lookupsThatAreTooManyForTheQuotaAreSentApart() {
+        node.behaviour = call -> {
+            Thread.sleep(20); // So that lookups gather.
+            int count = call.body().split("cookie:", -1).length - 1;
+            String each = count > 25 ? "{'error':'over_quota','message':'26 lookups at once are too many'}" : "null";
+            return Reply.ok("{'profiles':" + Collections.nCopies(count, each) + ",'as_of':{'shop':1}}");
+        };
+        Tenant shop = node.client().retryFor(Duration.ofSeconds(20)).build().tenant("shop");
+
+        var lookups = IntStream.range(0, 200)
+                .mapToObj(i -> shop.resolveAsync("cookie:" + i, LookupOptions.DEFAULT))
+                .toList();
+
+        assertThat(lookups).allSatisfy(lookup -> assertThat(lookup.join()).isEmpty());
+    }
+}
