@@ -89,7 +89,8 @@ class FifthEditionTest {
         cluster.world.runFor(5_000);
 
         assertThat(List.of(editionOf(busy), editionOf(idle))).containsOnly(Edition.FIFTH);
-        assertThat(Upgrades.of(fixture.describe(busy).policy())).isEqualTo(Upgrades.NONE);
+        assertThat(Upgrades.of(fixture.describe(busy).policy()).thirdEditionUntil())
+                .isZero();
         assertThat(fixture.describe(busy).position()).isEqualTo(LINKS + 2);
         String[] cookies =
                 IntStream.range(0, LINKS).mapToObj(i -> "cookie:" + i).toArray(String[]::new);

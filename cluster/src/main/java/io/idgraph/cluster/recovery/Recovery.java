@@ -132,7 +132,8 @@ final class Recovery {
         if (objection != null) {
             throw new ServiceException(Failure.CONFLICT, objection);
         }
-        return Objects.requireNonNull(given).applyTo(Editions.COMMON_POLICY);
+        return Objects.requireNonNull(given)
+                .applyTo(Policy.defaultOf(Editions.at(context.directory().level())));
     }
 
     private CompletableFuture<RecoveryProgress> rebuild(Remains found) {
