@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockZonesTest {
     private static final long HOUR = 3_600_000;
@@ -74,6 +75,34 @@ class ClockZonesTest {
         world.runFor(15_000);
 
         assertAllKeepTimeOf(world.machine("n0"));
+    }
+
+    @Test
+    void wrongNeighboursAreOutvotedByTheWholeCluster() {
+        cluster.up(7);
+        List<String> wrong = List.of("n0", "n1", "n2");
+        for (String node : wrong) {
+            world.machine(node).kill();
+            world.machine(node).jumpWallClock(HOUR);
+        }
+        wrong.forEach(cluster::start);
+        world.runFor(20_000);
+
+        assertAllKeepTimeOf(world.machine("n6"));
+    }
+
+    @Test
+    @ExpectedToFail("events are dated by the clocks that a node hears")
+    void wrongClocksThatHearOnlyEachOtherDateNothing() {
+        cluster.up(5);
+        world.machines().forEach(Machine::kill);
+        for (String node : List.of("n0", "n1")) {
+            world.machine(node).jumpWallClock(HOUR);
+            cluster.start(node);
+        }
+        world.runFor(20_000);
+
+        assertThatThrownBy(() -> cluster.control("n0").health().nowMillis()).isInstanceOf(ServiceException.class);
     }
 
     @Test

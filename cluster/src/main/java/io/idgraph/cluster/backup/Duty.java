@@ -12,6 +12,7 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -138,13 +139,10 @@ final class Duty {
                 .toList();
     }
 
-    /** One machine's wrong clock must not expire anything. */
+    /** A minority of wrong clocks must not expire anything. */
     private Retention retention() {
         long keepMillis = context.catalog().setting().keepMillis();
-        try {
-            return new Retention(context.directory().nowMillis(), keepMillis, true);
-        } catch (ServiceException clocksDisagree) {
-            return new Retention(context.directory().roughMillis(), keepMillis, false);
-        }
+        OptionalLong sure = context.directory().sureMillis();
+        return new Retention(sure.orElseGet(context.directory()::roughMillis), keepMillis, sure.isPresent());
     }
 }

@@ -123,7 +123,8 @@ final class TenantBackup {
             if (needsRescue(listing)) {
                 return Step.RESCUE;
             }
-            if (retention.isStale(listing.saved().getLast(), home == null ? 0 : home.position())) {
+            if (retention.isAgreed()
+                    && retention.isStale(listing.saved().getLast(), home == null ? 0 : home.position())) {
                 return Step.RENEW;
             }
         }
@@ -155,6 +156,10 @@ final class TenantBackup {
     CompletableFuture<SavedSnapshot> take() {
         if (listing == null) {
             return list().thenCompose(_ -> take());
+        }
+        // Its date says when those before it may go.
+        if (!listing.saved().isEmpty() && context.directory().sureMillis().isEmpty()) {
+            return ServiceException.failed(Failure.UNAVAILABLE, "too few of the cluster's clocks agree on its date");
         }
         var id = context.newSnapshotId(cluster, tenant);
         boolean wasNeeded = needsNewStart;

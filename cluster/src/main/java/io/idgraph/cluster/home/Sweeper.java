@@ -6,8 +6,8 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
-import io.idgraph.rpc.ServiceException;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -121,14 +121,12 @@ final class Sweeper {
 
     private void begin(HomeReplica home) {
         Policy policy = home.rules().policy();
-        long present;
-        try {
-            present = context.directory().nowMillis();
-        } catch (ServiceException clocksDisagree) {
-            return; // A horizon never falls, so no single clock may set one.
+        OptionalLong present = context.directory().sureMillis();
+        if (present.isEmpty()) {
+            return; // A horizon never falls, so no minority of clocks may set one.
         }
         long firstKey = context.loop().random().nextLong(Keys.END);
-        var search = new SweepSearch(policy, SweepSearch.horizonsAt(policy, present), firstKey);
+        var search = new SweepSearch(policy, SweepSearch.horizonsAt(policy, present.getAsLong()), firstKey);
         // It is to be over before the tenant has taken in enough for the next.
         long createdBefore = everCreated(home);
         long growth = Math.max(GROWTH_MIN, home.rules().counts().identifiers() / GROWTH_DIVISOR);

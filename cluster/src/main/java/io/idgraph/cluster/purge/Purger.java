@@ -19,7 +19,6 @@ import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
-import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -29,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -132,13 +132,12 @@ public final class Purger {
     }
 
     private void lookAtHomes() {
-        long now;
-        try {
-            now = context.directory().nowMillis();
-        } catch (ServiceException clocksDisagree) {
+        OptionalLong sure = context.directory().sureMillis();
+        if (sure.isEmpty()) {
             ready.clear();
-            return; // One fast clock must not drop a week of history.
+            return; // A few fast clocks must not drop a week of history.
         }
+        long now = sure.getAsLong();
         IntSet led = new IntOpenHashSet();
 
         for (Shard shard : List.copyOf(shards.all())) {

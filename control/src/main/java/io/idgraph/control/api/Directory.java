@@ -1,6 +1,7 @@
 package io.idgraph.control.api;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ public interface Directory {
 
     /** The same, or this machine's time while no clocks agree. For what is safe by any clock that runs. */
     long roughMillis();
+
+    /** The time, if most of the whole cluster's clocks show it. For what cannot be undone. */
+    OptionalLong sureMillis();
 
     /** Rises with every change. */
     long version();

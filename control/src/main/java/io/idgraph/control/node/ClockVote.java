@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -12,10 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class ClockVote {
     static final long TOLERANCE_MILLIS = 1_000;
 
-    /** Divides evenly among the few clocks that a zone has here. */
-    private static final int ZONE_WEIGHT = 720_720;
+    /** A slower answer says too little about the time. */
+    static final long CALL_MILLIS = TOLERANCE_MILLIS / 2;
+
+    /** Divides evenly among up to 31 clocks. */
+    private static final long ZONE_WEIGHT = 72_201_776_446_800L;
 
     private final List<Voice> voices;
+    private final List<String> zonesOfAll;
 
     /** The least and the most that a clock can be ahead of this node's monotonic one. */
     record Span(long least, long most) {
@@ -32,7 +37,13 @@ final class ClockVote {
     record Voice(String zone, Span span) {}
 
     ClockVote(List<Voice> voices) {
+        this(voices, voices.stream().map(Voice::zone).toList());
+    }
+
+    /** @param zonesOfAll the zone of each clock that has a vote, whether or not it was read */
+    ClockVote(List<Voice> voices, List<String> zonesOfAll) {
         this.voices = voices;
+        this.zonesOfAll = zonesOfAll;
     }
 
     /** Where the middle clock of the majority is, or null if there is no majority. */
@@ -44,9 +55,11 @@ final class ClockVote {
                         .toList())
                 .max(Comparator.comparingLong(this::weightOf).thenComparingInt(List::size))
                 .orElseThrow();
-        long lead = 2 * weightOf(agreeing) - weightOf(voices);
+        long lead = 2 * weightOf(agreeing)
+                - zonesOfAll.stream().mapToLong(this::weightIn).sum();
         // Of two zones neither outweighs the other, but a single clock is still outvoted.
-        boolean hasMajority = lead > 0 || (lead == 0 && agreeing.size() > 1 && agreeing.size() == voices.size() - 1);
+        boolean hasMajority =
+                lead > 0 || (lead == 0 && agreeing.size() > 1 && agreeing.size() == zonesOfAll.size() - 1);
         return hasMajority ? new Span(median(agreeing, Span::least), -median(agreeing, span -> -span.most())) : null;
     }
 
@@ -64,14 +77,10 @@ final class ClockVote {
     }
 
     private long weightOf(List<Voice> some) {
-        return some.stream()
-                .mapToLong(voice -> ZONE_WEIGHT / countIn(voice.zone()))
-                .sum();
+        return some.stream().mapToLong(voice -> weightIn(voice.zone())).sum();
     }
 
-    private long countIn(String zone) {
-        return zone.isEmpty()
-                ? 1
-                : voices.stream().filter(voice -> voice.zone().equals(zone)).count();
+    private long weightIn(String zone) {
+        return zone.isEmpty() ? ZONE_WEIGHT : ZONE_WEIGHT / Collections.frequency(zonesOfAll, zone);
     }
 }

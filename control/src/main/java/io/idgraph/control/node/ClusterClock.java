@@ -15,13 +15,14 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The time that most of this node and a few peers agree on, to within a round trip. Readings are kept as offsets from the
  * monotonic clock, so a step of this machine's wall clock shows at once, and a dead peer's last reading still settles a
- * dispute, but keeps none open.
+ * dispute, but keeps none open. The {@link ClockJury} confirms that time, or overrules it.
  */
 public final class ClusterClock {
     /** Each of the clocks in a reading is rounded down. */
@@ -31,12 +32,23 @@ public final class ClusterClock {
     private static final long MILLIS_PER_DRIFT = 2_000;
 
     private static final long SILENT_MILLIS_WHEN_DEAD = 10_000;
+    private static final long UNSURE_MILLIS_WHEN_LISTED = 60_000;
 
     private final Loop loop;
     private final String zone;
     private final Map<String, Reading> readings = new TreeMap<>();
     private volatile ClockVote.@Nullable Span agreed;
+    private ClockVote.@Nullable Span ofPeers;
     private boolean hasMajority;
+    private @Nullable Verdict verdict;
+    private long sureAtMillis;
+
+    /** The whole cluster's time. It counts only while the peers show what they showed then, and so no clock was set. */
+    private record Verdict(ClockVote.Span span, ClockVote.@Nullable Span ofPeers) {
+        boolean holdsFor(ClockVote.@Nullable Span now) {
+            return ofPeers == null ? now == null : now != null && ofPeers.isNear(now.middle());
+        }
+    }
 
     /** @param confirmed whether most of that node's own peers agree with it */
     private record Reading(String zone, ClockVote.Span span, long atMillis, boolean confirmed) {
@@ -49,6 +61,7 @@ public final class ClusterClock {
     public ClusterClock(Loop loop, String zone) {
         this.loop = loop;
         this.zone = zone;
+        sureAtMillis = loop.millis();
     }
 
     /** This machine's time, unless the readings rule that out. Any thread. */
@@ -69,14 +82,42 @@ public final class ClusterClock {
         return agreed == null ? OptionalLong.empty() : OptionalLong.of(nowMillis());
     }
 
+    /** The time, if most of the whole cluster's clocks show it. */
+    OptionalLong sureMillis() {
+        return ofCluster() == null ? OptionalLong.empty() : agreedMillis();
+    }
+
+    /** Whether the peers' time is the whole cluster's. */
+    boolean isConfirmed() {
+        ClockVote.Span sure = ofCluster();
+        return sure != null && ofPeers != null && sure.isNear(ofPeers.middle());
+    }
+
+    /** The result takes what most of the cluster's clocks show, if anything. */
+    Consumer<ClockVote.@Nullable Span> beginPoll() {
+        ClockVote.Span before = ofPeers;
+        return span -> {
+            verdict = span == null ? null : new Verdict(span, before);
+            settle();
+        };
+    }
+
     /** For a peer's {@link #take}. */
     public ByteWriter reading(ByteWriter out) {
         return out.i64(loop.wallMillis()).string(zone).bool(hasMajority && isRight());
     }
 
     public List<Problem> problems() {
-        if (readings.isEmpty() || isRight()) {
+        if (readings.isEmpty()) {
             return List.of();
+        }
+        if (isRight()) {
+            return ofCluster() != null || loop.millis() - sureAtMillis < UNSURE_MILLIS_WHEN_LISTED
+                    ? List.of()
+                    : List.of(new Problem(
+                            "clock",
+                            "too few of the cluster's clocks confirm its time, so expiry, purges and pruning wait."
+                                    + " Start or decommission the nodes that are down, or set the clocks"));
         }
         ClockVote.Span span = agreed;
         long peers = span != null
@@ -113,8 +154,7 @@ public final class ClusterClock {
     /** A slow answer says little, so it only narrows the last one, unless it shows that the clock was set. */
     void take(String peer, ByteReader reading, long askedMillis) {
         long now = loop.millis();
-        long wall = reading.i64();
-        var span = new ClockVote.Span(wall - now - ROUNDING_MILLIS, wall - askedMillis + ROUNDING_MILLIS);
+        ClockVote.Span span = spanOf(reading.i64(), askedMillis);
         Reading last = readings.get(peer);
         if (last != null) {
             ClockVote.Span before = last.spanAt(now);
@@ -123,6 +163,11 @@ public final class ClusterClock {
         }
         readings.put(peer, new Reading(reading.string(), span, now, reading.bool()));
         agree();
+    }
+
+    /** For an answer that has just come. */
+    ClockVote.Span spanOf(long wall, long askedMillis) {
+        return new ClockVote.Span(wall - loop.millis() - ROUNDING_MILLIS, wall - askedMillis + ROUNDING_MILLIS);
     }
 
     /** Forgets all other peers, once enough of these have been read to take their place. One zone cannot take another's. */
@@ -159,13 +204,28 @@ public final class ClusterClock {
             majority = vote(living);
         }
         hasMajority = majority != null;
-        agreed = hasMajority
+        ofPeers = hasMajority
                 ? majority
                 : readings.values().stream()
                         .filter(Reading::confirmed)
                         .map(reading -> reading.spanAt(loop.millis()))
                         .findFirst()
                         .orElse(null);
+        settle();
+    }
+
+    private void settle() {
+        ClockVote.Span sure = ofCluster();
+        agreed = sure == null || isConfirmed() ? ofPeers : sure;
+        if (sure != null) {
+            sureAtMillis = loop.millis();
+        } else {
+            verdict = null;
+        }
+    }
+
+    private ClockVote.@Nullable Span ofCluster() {
+        return verdict != null && verdict.holdsFor(ofPeers) ? verdict.span() : null;
     }
 
     private long ownOffset() {

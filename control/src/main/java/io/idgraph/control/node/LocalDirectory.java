@@ -19,6 +19,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -71,6 +72,11 @@ public final class LocalDirectory implements Directory {
     @Override
     public long roughMillis() {
         return clock.agreedMillis().orElseGet(loop::wallMillis);
+    }
+
+    @Override
+    public OptionalLong sureMillis() {
+        return clock.sureMillis();
     }
 
     @Override

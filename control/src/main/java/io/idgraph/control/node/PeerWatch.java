@@ -33,9 +33,6 @@ public final class PeerWatch {
 
     private static final int WITNESSES = 4;
 
-    /** A slower answer says too little about the time. */
-    private static final long CALL_MILLIS = ClockVote.TOLERANCE_MILLIS / 2;
-
     private final Loop loop;
     private final Network network;
     private final Calls calls;
@@ -44,6 +41,7 @@ public final class PeerWatch {
     private final PeerNews news;
     private final ClusterClock clock;
     private final Absences absences;
+    private final ClockJury jury;
     private long messagesSeen;
     private long ticks;
     private List<String> witnesses = List.of();
@@ -68,6 +66,7 @@ public final class PeerWatch {
         this.news = news;
         this.clock = clock;
         this.absences = absences;
+        jury = new ClockJury(loop, calls, copy, clock);
     }
 
     public void start(Runnable onCutOff, Runnable onTick) {
@@ -84,6 +83,7 @@ public final class PeerWatch {
 
     private void tick(Runnable onCutOff) {
         absences.tick();
+        jury.tick();
         silentTicks = network.messagesReceived() == messagesSeen ? silentTicks + 1 : 0;
         messagesSeen = network.messagesReceived();
         if (cutOff && silentTicks == 0) {
@@ -127,9 +127,9 @@ public final class PeerWatch {
     private void readClock(String peer) {
         long asked = loop.millis();
         ByteWriter request = Ask.CLOCK.request(copy.catalog().version());
-        Futures.onSuccess(calls.call(peer, Method.CONTROL, request, CALL_MILLIS), reading -> {
+        Futures.onSuccess(calls.call(peer, Method.CONTROL, request, ClockVote.CALL_MILLIS), reading -> {
             news.heardOf(peer, reading.varint());
-            if (loop.millis() - asked <= CALL_MILLIS) {
+            if (loop.millis() - asked <= ClockVote.CALL_MILLIS) {
                 clock.take(LoopIds.nodeOf(peer), reading, asked);
             }
         });
