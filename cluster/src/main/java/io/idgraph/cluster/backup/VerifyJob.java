@@ -195,7 +195,7 @@ final class VerifyJob {
                         all.stream()
                                 .filter(name -> name.millis() >= oldestSnapshotMillis)
                                 .toList(),
-                        name -> noting(archive.get(name.text())));
+                        name -> noting(name.fetch(archive)));
             });
         }
     }

@@ -153,9 +153,9 @@ public final class ArchivedLog {
 
     private static CompletableFuture<Optional<LogObject>> fetch(
             Archive archive, LogObjectName name, Consumer<String> onHole) {
-        return archive.get(name.text()).handle((content, thrown) -> {
+        return name.fetch(archive).handle((content, thrown) -> {
             if (thrown == null) {
-                return Optional.of(LogObject.read(content));
+                return content.map(LogObject::read);
             }
             ServiceException error = ServiceException.of(thrown);
             if (error.failure() != Failure.CONFLICT && error.failure() != Failure.NOT_FOUND) {

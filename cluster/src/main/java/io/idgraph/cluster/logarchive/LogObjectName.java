@@ -2,10 +2,14 @@ package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -52,6 +56,22 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
         return ofShard.stream()
                 .filter(name -> name.sequence() > first && !sequences.contains(name.sequence() - 1))
                 .toList();
+    }
+
+    /** Empty if it has been pruned since the listing, which shows in that no object with a lower number is left. */
+    public CompletableFuture<Optional<ByteReader>> fetch(Archive archive) {
+        return archive.get(text()).thenApply(Optional::of).exceptionallyCompose(thrown -> {
+            ServiceException error = ServiceException.of(thrown);
+            if (error.failure() != Failure.NOT_FOUND) {
+                throw error;
+            }
+            return list(archive, cluster, shard).thenApply(left -> {
+                if (left.stream().anyMatch(other -> other.sequence < sequence || other.equals(this))) {
+                    throw error;
+                }
+                return Optional.empty();
+            });
+        });
     }
 
     /** Writes an object without records, so that the number stays taken once this one is deleted. */
