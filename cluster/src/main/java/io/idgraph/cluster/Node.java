@@ -193,11 +193,10 @@ public final class Node {
         control.reportProblems(logArchiver::problems);
         new Recoveries(homes, archives, scratch).serve(calls, shards, replicas);
         var setAside = new SetAsideTenants(homes, shards);
-        var purger = new Purger(homes, shards, sequencers);
-        purger.start(calls);
+        var purger = new Purger(homes, calls, shards, sequencers);
+        purger.start();
         control.reportProblems(purger::problems);
         new ShardPurges(shards, calls, homes).serve();
-        new FileRewriter(platform, replicas, shards, scratch, cold).start(calls);
         new Freeing(homes, shards, purger::rewriteAllNodes).start();
         control.fenceTenantsBy(new TenantFence(homes));
         var comparisons = new Comparisons(loop, calls, shards);
@@ -209,6 +208,8 @@ public final class Node {
         var restores = new Restores(homes, archives, scratch, self.id());
         restores.start(calls, replicas);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), restores, questions, shards);
+        new FileRewriter(platform, control.directory(), replicas, shards, scratch, cold)
+                .start(calls, gateway::forgetRefusals);
 
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, this::reportedLoads);

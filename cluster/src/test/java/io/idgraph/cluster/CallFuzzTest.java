@@ -293,6 +293,14 @@ class CallFuzzTest {
                         .varint(907)
                         .varint(3)
                         .varint(4));
+        add(
+                Method.PURGE_NODE,
+                new ByteWriter()
+                        .varint(1)
+                        .varint(tenant.home())
+                        .varint(0)
+                        .varint(1)
+                        .varint(907));
         add(Method.ASK_REWRITES, new ByteWriter().varint(tenant.home()));
         add(
                 Method.ARCHIVE_PRUNED,

@@ -67,6 +67,11 @@ abstract class PurgeFixture extends GrownClusterFixture {
         fixture.snapshotAll();
     }
 
+    void awaitPurge(TenantEntry tenant, long erasure) {
+        within(Duration.ofMinutes(2), () -> fixture.describe(tenant).purgedTo() >= erasure);
+        assertThat(ada.onNodes()).isEmpty();
+    }
+
     void within(Duration limit, BooleanSupplier condition) {
         for (int seconds = 0; !condition.getAsBoolean(); seconds++) {
             assertThat(seconds)

@@ -351,7 +351,9 @@ class PurgeTest extends PurgeFixture {
                 .isTrue();
         cluster.world.runFor(120_000);
 
-        awaitPurge(shop, erase(shop, 0));
+        long erasure = erase(shop, 0);
+        within(Duration.ofMinutes(2), () -> ada.onNodes().isEmpty());
+        assertThat(fixture.describe(shop).purgedTo()).as("while a node is down").isZero();
 
         cluster.start("n3");
         cluster.world.runFor(10_000);
@@ -359,6 +361,7 @@ class PurgeTest extends PurgeFixture {
                 .noneMatch(founder ->
                         cluster.node(founder.node()).replicas().copies().contains(50));
         assertThat(view().shards()).noneMatch(shard -> shard.id() == 50);
+        awaitPurge(shop, erasure);
     }
 
     @Test
@@ -389,11 +392,6 @@ class PurgeTest extends PurgeFixture {
                         operator(Op.ERASE, "request", 10, EMAIL),
                         link(11, "cookie:next"))
                 .position(1);
-    }
-
-    private void awaitPurge(TenantEntry tenant, long erasure) {
-        within(Duration.ofMinutes(2), () -> fixture.describe(tenant).purgedTo() >= erasure);
-        assertThat(ada.onNodes()).isEmpty();
     }
 
     private void passHours(int hours, TenantEntry busy) {

@@ -82,7 +82,9 @@ public enum Method {
     LEASE_QUOTA,
     REPORT_LOOKUPS,
     SURVEY_USAGE,
-    RANK_TENANTS;
+    RANK_TENANTS,
+    /** Since level 2. */
+    PURGE_NODE;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

@@ -7,6 +7,7 @@ import io.idgraph.graph.answer.Hotspots;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.RetractionPage;
 import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.ScatterGather;
@@ -95,6 +96,13 @@ public final class Query<R> {
                 Subject::read);
     }
 
+    /** Since level 2. */
+    public static Query<RetractionPage> retractions(List<Identifier> ends, long fromKey) {
+        var encoded = Kind.RETRACTIONS.start().list(ends, Identifier::writeTo).varint(fromKey);
+        return new Query<>(
+                encoded, ask -> ask.retractions(ends, fromKey), RetractionPage::writeTo, RetractionPage::read);
+    }
+
     public static Query<Hotspots> hotspots() {
         return new Query<>(Kind.HOTSPOTS.start(), ReadPlanner::hotspots, Hotspots::writeTo, Hotspots::read);
     }
@@ -109,6 +117,7 @@ public final class Query<R> {
             case BLOCKED -> blocked(in.optional(ByteReader::string), in.smallVarint());
             case HOTSPOTS -> hotspots();
             case SUBJECT -> subject(Identifier.read(in));
+            case RETRACTIONS -> retractions(in.list(Identifier::read), in.varint());
         };
     }
 
@@ -178,7 +187,8 @@ public final class Query<R> {
         HELD,
         BLOCKED,
         HOTSPOTS,
-        SUBJECT;
+        SUBJECT,
+        RETRACTIONS;
 
         ByteWriter start() {
             return new ByteWriter().constant(this);

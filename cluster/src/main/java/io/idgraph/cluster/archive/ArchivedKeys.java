@@ -51,7 +51,7 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
                 .thenCompose(_ -> catalog.setting().hasArchive()
                         ? CompletableFuture.completedFuture(null)
                         : catalog.replace(
-                                        BackupSetting.NONE, new BackupSetting(url, 0, 0), loop.millis() + COMMIT_MILLIS)
+                                        catalog.setting(), new BackupSetting(url, 0, 0), loop.millis() + COMMIT_MILLIS)
                                 .thenAccept(_ -> {}));
     }
 }

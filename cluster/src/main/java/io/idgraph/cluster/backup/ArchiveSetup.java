@@ -7,6 +7,7 @@ import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.backup.BackupMessages.CheckArchive;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -47,7 +48,8 @@ final class ArchiveSetup {
     CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, boolean abandons, long deadline) {
         return context.directory().refresh(deadline).thenCompose(_ -> {
             BackupSetting old = context.catalog().setting();
-            long keep = keepMillis.orElse(old.keepMillis() > 0 ? old.keepMillis() : USUAL_KEEP_MILLIS);
+            long keep =
+                    keepMillis.orElse(old.hasArchive() && old.keepMillis() > 0 ? old.keepMillis() : USUAL_KEEP_MILLIS);
             return Waits.until(
                             context.loop(),
                             deadline,
@@ -68,7 +70,13 @@ final class ArchiveSetup {
     CompletableFuture<Void> turnOff(boolean abandons, long deadline) {
         return context.directory()
                 .refresh(deadline)
-                .thenCompose(_ -> change(context.catalog().setting(), BackupSetting.NONE, abandons, deadline))
+                .thenCompose(_ -> {
+                    BackupSetting old = context.catalog().setting();
+                    boolean remains = !abandons
+                            && !old.equals(BackupSetting.NONE)
+                            && context.directory().level() >= Levels.SECOND;
+                    return change(old, remains ? BackupSetting.LEFT : BackupSetting.NONE, abandons, deadline);
+                })
                 .thenCompose(isOff -> isOff ? completedFuture(null) : turnOff(abandons, deadline));
     }
 

@@ -114,7 +114,7 @@ final class BackupLeader {
     private CompletableFuture<BackupStatus> status() {
         return duty != null
                 ? duty.status()
-                : completedFuture(new BackupStatus(context.catalog().setting(), false, List.of()));
+                : completedFuture(new BackupStatus(context.catalog().setting().asShown(), false, List.of()));
     }
 
     private CompletableFuture<JobProgress> snapshot(String id, @Nullable String url, @Nullable String name) {

@@ -119,6 +119,10 @@ public final class Gateway {
         return new Service(TimeLimit.NONE);
     }
 
+    public void forgetRefusals(int tenant) {
+        refusals.forget(tenant);
+    }
+
     /** How many lookups with a least position, and without members, this node could not answer by itself at once. */
     public long lookupsWaited() {
         return lookupsWaited;

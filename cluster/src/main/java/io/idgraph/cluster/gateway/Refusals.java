@@ -21,6 +21,7 @@ final class Refusals {
     private static final int KEPT_PER_TENANT = 100;
     private static final long SEND_AFTER_MILLIS = 100;
     private static final long CALL_MILLIS = 1_000;
+    private static final long TIDY_MILLIS = 5_000;
 
     private final Loop loop;
     private final Calls calls;
@@ -40,6 +41,22 @@ final class Refusals {
             return CompletableFuture.completedFuture(
                     new ByteWriter().list(added.isEmpty() ? all : List.of(), Refusal::writeTo));
         });
+        loop.every(TIDY_MILLIS, this::forgetEndedTenants);
+    }
+
+    /** For a purge. All must go, since a text that could not be read matches no erased identifier. */
+    void forget(int tenant) {
+        unsent.remove(tenant);
+        kept.remove(tenant);
+    }
+
+    private void forgetEndedTenants() {
+        if (kept.keySet().stream().anyMatch(tenant -> directory.cachedTenant(tenant) == null)) {
+            directory
+                    .endedTenants()
+                    .filter(tenant -> directory.cachedTenant(tenant) == null)
+                    .forEach(this::forget);
+        }
     }
 
     void note(TenantEntry tenant, Refusal refusal) {

@@ -4,6 +4,8 @@ import io.idgraph.cluster.state.Purges;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The bodies of the calls of a purge, each named after its {@code Method}. */
 public final class PurgeMessages {
@@ -29,6 +31,34 @@ public final class PurgeMessages {
         ByteWriter encode() {
             return new ByteWriter().varint(shard).varint(rewrites);
         }
+    }
+
+    /**
+     * The reply says whether the node's files have nothing from before these numbers.
+     *
+     * @param rewrites by shard
+     */
+    record PurgeNode(Map<Integer, Long> rewrites, List<Integer> tenants) {
+        static PurgeNode read(ByteReader in) {
+            return new PurgeNode(readByShard(in), in.list(ByteReader::smallVarint));
+        }
+
+        ByteWriter encode() {
+            return encodeByShard(rewrites).list(tenants, (tenant, out) -> out.varint(tenant));
+        }
+    }
+
+    static Map<Integer, Long> readByShard(ByteReader in) {
+        Map<Integer, Long> numbers = new TreeMap<>();
+        in.list(AwaitRewrites::read).forEach(one -> numbers.put(one.shard(), one.rewrites()));
+        return numbers;
+    }
+
+    static ByteWriter encodeByShard(Map<Integer, Long> numbers) {
+        return new ByteWriter()
+                .list(
+                        numbers.entrySet(),
+                        (shard, out) -> out.varint(shard.getKey()).varint(shard.getValue()));
     }
 
     public record ArchivePruned(int shard, long folder, List<Tenant> tenants) {

@@ -13,6 +13,8 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Purges;
+import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.state.Erasures;
 import io.idgraph.platform.Problem;
@@ -56,6 +58,7 @@ public final class Purger {
     private record Due(Purges.Reach reach, long epoch, long since) {}
 
     private final LeaderContext context;
+    private final Calls calls;
     private final Shards shards;
     private final Sequencers sequencers;
     /** The oldest, and perhaps the newest. */
@@ -71,13 +74,14 @@ public final class Purger {
     private boolean needsWave;
     private boolean hasFreedTenant;
 
-    public Purger(LeaderContext context, Shards shards, Sequencers sequencers) {
+    public Purger(LeaderContext context, Calls calls, Shards shards, Sequencers sequencers) {
+        this.calls = calls;
         this.context = context;
         this.shards = shards;
         this.sequencers = sequencers;
     }
 
-    public void start(Calls calls) {
+    public void start() {
         calls.serve(Method.ARCHIVE_PRUNED, (_, in) -> {
             var news = ArchivePruned.read(in);
             return archivePruned(shards.leader(news.shard()), news);
@@ -89,16 +93,16 @@ public final class Purger {
         context.loop().every(TICK_MILLIS, this::tick);
     }
 
-    /** For a tenant that has been freed. Nodes that have given up its shards may still have its entries. */
+    /** For a tenant that has been freed. A node of 0.5.0 that has given up its shards keeps its entries until a wave comes. */
     public void rewriteAllNodes() {
-        hasFreedTenant = true;
+        hasFreedTenant |= context.directory().level() < Levels.SECOND;
     }
 
     public List<Problem> problems() {
         Stream<String> late = waves.stream()
                 .filter(wave -> wave.ageMillis() > OVERDUE_MILLIS)
                 .limit(1)
-                .map(wave -> "a purge has waited over an hour for the replicas of shards " + wave.awaitedShards());
+                .map(wave -> "a purge has waited over an hour for " + wave.describeAwaited());
         Stream<String> kept = heldByCopy.stream()
                 .flatMap(tenant -> keptCopyOf(tenant).stream())
                 .map(copy -> "erased values are still in the kept copy %s. Run: idgraph tenant delete %s --confirm %s"
@@ -124,6 +128,7 @@ public final class Purger {
             waves.subList(Math.min(1, waves.size()), waves.size()).clear();
             waves.add(new Wave(
                     context,
+                    calls,
                     ready.entrySet().stream()
                             .map(one -> new Wave.Order(one.getKey(), one.getValue()))
                             .toList()));
@@ -178,9 +183,9 @@ public final class Purger {
         prepare(shard, tenant, home);
         watchKeptCopy(id);
 
-        Purges next = context.directory().backups().setting().hasArchive()
-                ? purges
-                : purges.listed(Purges.Listing.NO_ARCHIVE, ArchiveMarks.NO_ARCHIVE);
+        Purges next = context.directory().backups().setting().equals(BackupSetting.NONE)
+                ? purges.listed(Purges.Listing.NO_ARCHIVE, ArchiveMarks.NO_ARCHIVE)
+                : purges.countingIn(shard.level() >= Levels.SECOND ? folder() : ArchiveMarks.NO_ARCHIVE);
         if (next.equals(purges)) {
             next = purges.seeing(new Purges.Reach(erasures.latest(), erasures.lastMention()), now, hours);
         }

@@ -7,6 +7,7 @@ import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.control.api.Directory;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -18,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** A shard leader's part in a {@link Wave}. */
 public record ShardPurges(Shards shards, Calls calls, LeaderContext context) {
-    private static final long ASK_MILLIS = 1_000;
 
     public void serve() {
         calls.serve(Method.PURGE_SHARD, (_, in) -> {
@@ -51,12 +51,15 @@ public record ShardPurges(Shards shards, Calls calls, LeaderContext context) {
 
     /** A tenant's earlier records, from before a recovery, have its values too. */
     private void requireAllFreed(Shard shard) {
-        if (shard.tenants().stream()
-                .anyMatch(tenant -> !tenant.isDropped()
-                        && context.directory()
-                                .isReplaced(tenant.ref().id(), tenant.ref().seed()))) {
+        if (!hasFreedAll(shard, context.directory())) {
             throw new ServiceException(Failure.CONFLICT, "shard " + shard.id() + " has yet to free a tenant");
         }
+    }
+
+    static boolean hasFreedAll(Shard shard, Directory directory) {
+        return shard.tenants().stream()
+                .allMatch(tenant -> tenant.isDropped()
+                        || !directory.isReplaced(tenant.ref().id(), tenant.ref().seed()));
     }
 
     private static CompletableFuture<?> purge(Shard shard, Wave.Order order) {
@@ -73,7 +76,8 @@ public record ShardPurges(Shards shards, Calls calls, LeaderContext context) {
                 throw new ServiceException(Failure.OVERTAKEN, "shard " + shard.id() + " has lost the purge");
             }
             List<CompletableFuture<Boolean>> answers = shard.group().members().stream()
-                    .map(node -> calls.call(node, Method.ASK_REWRITES, new ByteWriter().varint(shard.id()), ASK_MILLIS)
+                    .map(node -> calls.call(
+                                    node, Method.ASK_REWRITES, new ByteWriter().varint(shard.id()), Wave.ASK_MILLIS)
                             .thenApply(reply -> reply.varint() >= rewrites)
                             .exceptionally(Futures.fallingBackTo(() -> false)))
                     .toList();

@@ -2,9 +2,13 @@ package io.idgraph.cluster.purge;
 
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.purge.PurgeMessages.AwaitRewrites;
+import io.idgraph.cluster.purge.PurgeMessages.PurgeNode;
 import io.idgraph.cluster.purge.PurgeMessages.PurgeShard;
 import io.idgraph.cluster.state.Purges;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -13,6 +17,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +26,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
-/** Has every shard drop some tenants' history, and then waits until all replicas have rewritten their files. */
+/** Has every shard drop some tenants' history, and then waits until all nodes have rewritten their files. */
 final class Wave {
+    static final long ASK_MILLIS = 1_000;
+
     record Order(int tenant, Purges.Reach reach) {
         static Order read(ByteReader in) {
             return new Order(in.smallVarint(), Purges.Reach.read(in));
@@ -34,6 +41,7 @@ final class Wave {
     }
 
     private final LeaderContext context;
+    private final Calls calls;
     private final List<Order> orders;
     /** Those of the tenants that had no kept copy at the start. */
     private final List<Order> complete;
@@ -43,9 +51,13 @@ final class Wave {
     /** By shard, the number that its replicas must reach. */
     private final Map<Integer, Long> rewrites = new HashMap<>();
 
+    /** A node that is no replica now, as after a rebuild while it was down, may still have the values. */
+    private final Set<String> cleanNodes = new HashSet<>();
+
     private long nextAt;
 
-    Wave(LeaderContext context, List<Order> orders) {
+    Wave(LeaderContext context, Calls calls, List<Order> orders) {
+        this.calls = calls;
         this.context = context;
         this.orders = orders;
         complete = orders.stream()
@@ -76,12 +88,14 @@ final class Wave {
         return context.loop().millis() - begunAt;
     }
 
-    Set<Integer> awaitedShards() {
-        return awaited;
+    String describeAwaited() {
+        return awaited.isEmpty()
+                ? "the nodes " + awaitedNodes() + ". If one is gone for good, run: idgraph decommission ID --dead"
+                : "the replicas of shards " + awaited;
     }
 
     boolean isDone() {
-        return awaited.isEmpty();
+        return awaited.isEmpty() && awaitedNodes().isEmpty();
     }
 
     /** It asks ever less often, since a large node takes many minutes. */
@@ -89,10 +103,35 @@ final class Wave {
         if (context.loop().millis() >= nextAt) {
             nextAt = Long.MAX_VALUE;
             Futures.whenDone(
-                    Futures.allEnded(
-                            List.copyOf(awaited).stream().map(this::advance).toList()),
+                    Futures.allEnded(List.copyOf(awaited).stream()
+                                    .map(this::advance)
+                                    .toList())
+                            .thenCompose(_ -> askNodes()),
                     (_, _) -> nextAt = context.loop().millis() + Math.min(ageMillis() / 16, 30_000));
         }
+    }
+
+    private List<String> awaitedNodes() {
+        return context.directory().backups().nodes().stream()
+                .filter(node -> !cleanNodes.contains(node))
+                .toList();
+    }
+
+    private CompletableFuture<?> askNodes() {
+        List<String> nodes = awaited.isEmpty() ? awaitedNodes() : List.of();
+        return Futures.allEnded(nodes.stream()
+                .map(node -> isClean(node).thenApply(isClean -> isClean && cleanNodes.add(node)))
+                .toList());
+    }
+
+    /** A node of 0.5.0 can only say that it is up. It then drops its stale replicas within seconds. */
+    private CompletableFuture<Boolean> isClean(String node) {
+        if (context.directory().level() < Levels.SECOND) {
+            return calls.call(node, Method.ASK_REWRITES, new ByteWriter().varint(ShardEntry.CONTROL_GROUP), ASK_MILLIS)
+                    .thenApply(_ -> true);
+        }
+        var request = new PurgeNode(rewrites, orders.stream().map(Order::tenant).toList());
+        return calls.call(node, Method.PURGE_NODE, request.encode(), ASK_MILLIS).thenApply(ByteReader::bool);
     }
 
     private CompletableFuture<Void> advance(int shard) {

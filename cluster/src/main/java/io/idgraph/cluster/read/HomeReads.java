@@ -13,7 +13,9 @@ import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Purges;
 import io.idgraph.cluster.state.View;
+import io.idgraph.control.api.Levels;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.ReadPlanner;
@@ -60,6 +62,10 @@ public final class HomeReads {
         var address = Address.read(in);
         return whenReadable(address, in.zigzag(), (_, home) -> {
             Home rules = home.rules();
+            Purges purges = context.directory().level() >= Levels.SECOND
+                    ? home.purges()
+                            .countingIn(context.directory().backups().setting().cluster())
+                    : home.purges();
             var info = new TenantInfo(
                     rules.policy(),
                     rules.position(),
@@ -68,8 +74,8 @@ public final class HomeReads {
                     home.view().placement().shards(),
                     rules.typesKeptApart(),
                     rules.horizons(),
-                    home.purges().done().erasure(),
-                    home.purges().archivePurgedTo());
+                    purges.offNodes(rules.erasures()),
+                    purges.offArchive(rules.erasures()));
             return CompletableFuture.completedFuture(info.writeTo(new ByteWriter()));
         });
     }

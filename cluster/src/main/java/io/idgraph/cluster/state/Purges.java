@@ -1,5 +1,6 @@
 package io.idgraph.cluster.state;
 
+import io.idgraph.graph.state.Erasures;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
  * @param inArchive earlier values of {@code done} that the archive may still have, each dated no earlier than any object
  *     that has its values. These dates, and those of {@code shipped}, come from listings of the archive and never from a
  *     clock, which may have gone back
+ * @param archivePurgedTo the last position of the reaches that have left the archive
+ * @param countedIn the folder of the archive for which that was worked out, or 0. Since level 2
  */
 public record Purges(
         long version,
@@ -25,8 +28,9 @@ public record Purges(
         List<Shipped> shipped,
         Reach done,
         List<Dated> inArchive,
-        long archivePurgedTo) {
-    public static final Purges NONE = new Purges(0, List.of(), List.of(), new Reach(0, 0), List.of(), 0);
+        long archivePurgedTo,
+        long countedIn) {
+    public static final Purges NONE = new Purges(0, List.of(), List.of(), new Reach(0, 0), List.of(), 0, 0);
 
     /** Even a purge at once leaves mirrors, retries and the archive this long to get the erasure. */
     private static final long DELAY_MILLIS_MIN = 10_000;
@@ -107,12 +111,46 @@ public record Purges(
                 in.list(Shipped::read),
                 Reach.read(in),
                 in.list(Dated::read),
-                in.varint());
+                in.varint(),
+                in.hasMore() ? in.i64() : 0);
     }
 
+    /** Nothing may follow it. */
     public ByteWriter writeTo(ByteWriter out) {
         done.writeTo(out.varint(version).list(waiting, Dated::writeTo).list(shipped, Shipped::writeTo));
-        return out.list(inArchive, Dated::writeTo).varint(archivePurgedTo);
+        out.list(inArchive, Dated::writeTo).varint(archivePurgedTo);
+        return countedIn == 0 ? out : out.i64(countedIn);
+    }
+
+    /** The position through which no node's files have erased values. It falls while a redelivery awaits its own purge. */
+    public long offNodes(Erasures erasures) {
+        return offWith(done.last(), erasures);
+    }
+
+    /** The same for the archive. */
+    public long offArchive(Erasures erasures) {
+        return offWith(archivePurgedTo, erasures);
+    }
+
+    private long offWith(long droppedThrough, Erasures erasures) {
+        return Math.min(Math.min(done.erasure(), droppedThrough), erasures.unrepeatedAfter(droppedThrough));
+    }
+
+    /** A new folder gets nothing that was purged, but earlier ones beside it may have that. So it awaits a listing. */
+    public Purges countingIn(long folder) {
+        if (folder == 0 || folder == countedIn) {
+            return this;
+        }
+        Stream<Dated> doubted =
+                archivePurgedTo == 0 ? Stream.empty() : Stream.of(new Dated(new Reach(0, archivePurgedTo), 0));
+        return new Purges(
+                version + 1,
+                waiting,
+                shipped,
+                done,
+                Stream.concat(doubted, inArchive.stream()).toList(),
+                0,
+                folder);
     }
 
     /** Dates what is new, at most once a step, which keeps the list short. */
@@ -127,7 +165,8 @@ public record Purges(
                         shipped,
                         done,
                         inArchive,
-                        archivePurgedTo);
+                        archivePurgedTo,
+                        countedIn);
     }
 
     /**
@@ -146,7 +185,7 @@ public record Purges(
 
     public Purges shipped(Reach reach, long folder) {
         var added = new Shipped(new Dated(reach, UNLISTED), folder);
-        return new Purges(version + 1, waiting, with(shipped, added), done, inArchive, archivePurgedTo);
+        return new Purges(version + 1, waiting, with(shipped, added), done, inArchive, archivePurgedTo, countedIn);
     }
 
     private Optional<Long> shippedAt(Reach reach, long folder) {
@@ -175,7 +214,8 @@ public record Purges(
                 .filter(one -> one.dated().reach().last() > reach.last())
                 .toList();
         var dated = new Dated(reach, shippedAt(reach, folder).orElse(UNLISTED));
-        return new Purges(version + 1, left, shippedLeft, reach, thinned(with(inArchive, dated)), archivePurgedTo);
+        return new Purges(
+                version + 1, left, shippedLeft, reach, thinned(with(inArchive, dated)), archivePurgedTo, countedIn);
     }
 
     /** The last position whose values this folder may still have, but gets no more of. It is 0 if there is none. */
@@ -195,17 +235,22 @@ public record Purges(
                 .map(one -> one.folder() == folder ? new Shipped(listing.bound(one.dated()), folder) : one)
                 .toList();
         long purgedTo =
-                gone.isEmpty() ? archivePurgedTo : gone.getLast().reach().erasure();
+                gone.isEmpty() ? archivePurgedTo : gone.getLast().reach().last();
         return left.equals(inArchive) && bounded.equals(shipped)
                 ? this
-                : new Purges(version + 1, waiting, bounded, done, thinned(left), purgedTo);
+                : new Purges(version + 1, waiting, bounded, done, thinned(left), purgedTo, countedIn);
     }
 
     /** Without each one whose neighbours are close together. The next then stands for it too. */
     private static List<Dated> thinned(List<Dated> all) {
         List<Dated> kept = new ArrayList<>();
+        long first = all.stream()
+                .mapToLong(Dated::millis)
+                .filter(millis -> millis > 0)
+                .findFirst()
+                .orElse(0);
         for (Dated next : all) {
-            long close = (next.millis() - all.getFirst().millis()) / (4 * STEPS_PER_DELAY);
+            long close = (next.millis() - first) / (4 * STEPS_PER_DELAY);
             if (kept.size() >= 2 && next.millis() - kept.get(kept.size() - 2).millis() <= close) {
                 kept.removeLast();
             }

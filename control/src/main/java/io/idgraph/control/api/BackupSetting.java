@@ -14,6 +14,9 @@ import io.idgraph.wire.ByteWriter;
 public record BackupSetting(String url, long keepMillis, long cluster) {
     public static final BackupSetting NONE = new BackupSetting("", 0, 0);
 
+    /** Backups are off, but the archive was not abandoned, and so still has what is erased later. Since level 2. */
+    public static final BackupSetting LEFT = new BackupSetting("", 1, 0);
+
     public static BackupSetting read(ByteReader in) {
         return new BackupSetting(in.string(), in.varint(), in.i64());
     }
@@ -28,6 +31,10 @@ public record BackupSetting(String url, long keepMillis, long cluster) {
 
     public boolean writes() {
         return cluster != 0;
+    }
+
+    public BackupSetting asShown() {
+        return hasArchive() ? this : NONE;
     }
 
     /** For a cluster that has gone back. */

@@ -24,7 +24,10 @@ public enum ReadOp {
     LAPSED_PAIRS,
     RETRACTED_PAIRS,
     HAS_OP,
-    COPY_RECORD;
+    COPY_RECORD,
+    // Since level 2: for a slice, and for a home.
+    RETRACTIONS_OF,
+    HAS_FLOOR;
 
     /** What a {@link #PROFILE} question wants to know about the profile, or about the member that it found. */
     public enum Detail {

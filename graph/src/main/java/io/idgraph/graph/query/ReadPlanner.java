@@ -8,6 +8,7 @@ import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.RetractionPage;
 import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
@@ -134,6 +135,11 @@ public final class ReadPlanner {
     public ScatterGather<Subject> subject(Identifier identifier) {
         Rounds rounds = rounds();
         return rounds.gather(new SubjectSearch(rounds, identifier)::result);
+    }
+
+    public ScatterGather<RetractionPage> retractions(List<Identifier> ends, long fromKey) {
+        Rounds rounds = rounds();
+        return rounds.gather(new RetractionSearch(rounds, ends, fromKey)::result);
     }
 
     public ScatterGather<Hotspots> hotspots() {

@@ -40,6 +40,7 @@ public final class ReadResponder {
                 case DUE_MEMBERS -> DueMembers.answer(slice, in, out);
                 case LAPSED_PAIRS -> LapsedPairs.answer(slice, in, out);
                 case RETRACTED_PAIRS -> RetractedPairs.answer(slice, in, out);
+                case RETRACTIONS_OF -> RetractionSearch.answer(slice, in, out);
                 case HAS_OP -> out.bool(slice.hasOp(new OpHash(in.i64(), in.i64())));
                 case COPY_RECORD ->
                     copyRecord(slice, in.constant(Table.values()), Mutations.readKey(in), in.smallVarint(), out);
@@ -58,6 +59,8 @@ public final class ReadResponder {
                 case PROFILE -> giants.answer(in, out);
                 case BLOCKED_PAGE ->
                     BlockedListing.page(home, in.varint(), in.smallVarint()).writeTo(out);
+                case HAS_FLOOR ->
+                    out.bool(home.erasures().floorOf(Identifier.read(in).packed(), 0) != null);
                 case IS_BLOCKED -> {
                     Identifier asked = Identifier.read(in);
                     out.bool(

@@ -26,6 +26,7 @@ final class Barring {
             return leftOut;
         }
         if (!event.op().sees()) {
+            noteRedelivery(home, event);
             for (int i = 0; i < event.identifierCount(); i++) {
                 int offset = event.identifierOffset(i);
                 if (!Fingerprint.isAt(event.array(), offset) && erasures.isErased(event.array(), offset)) {
@@ -35,9 +36,30 @@ final class Barring {
             return leftOut;
         }
         if (event.op() == Op.RELEASE && home.edition().isAtLeast(Edition.FIFTH) && namesErased(erasures, event)) {
+            noteRedelivery(home, event);
             return all(event); // An operator's decision is no sign that the person has returned.
         }
-        return suppress(erasures, event, leftOut | withCompany(event, ignoredBefore(home, event)));
+        int barred = leftOut | withCompany(event, ignoredBefore(home, event));
+        // A suppressed person's new visits are no part of her erasure, which would else never count as purged.
+        noteRedelivery(home, event, barred);
+        return suppress(erasures, event, barred);
+    }
+
+    /** The log has an event's values whatever its outcome. */
+    static void noteRedelivery(Home home, EventCursor event) {
+        noteRedelivery(home, event, all(event));
+    }
+
+    private static void noteRedelivery(Home home, EventCursor event, int set) {
+        for (int rest = home.edition().isAtLeast(Edition.FIFTH) ? set : 0; rest != 0; rest &= rest - 1) {
+            int offset = event.identifierOffset(Integer.numberOfTrailingZeros(rest));
+            Floor floor = Fingerprint.isAt(event.array(), offset)
+                    ? null
+                    : home.erasures().floorOf(event.array(), offset);
+            if (floor != null && floor.state() != Floor.State.RETURNED) {
+                home.erasures().noteRedelivery(floor);
+            }
+        }
     }
 
     /** Notes the identifiers that are left out. Returns false, and gives the event its outcome, if that is all of them. */

@@ -285,6 +285,7 @@ public final class Rules {
     private void applyInFull(EventCursor event, long[] identifierKeys) {
         OpHash opHash = event.op().isRemembered() && !event.is(Flags.STATED) ? opHash(slice.keys(), event) : null;
         if (opHash != null && slice.hasOp(opHash)) {
+            Barring.noteRedelivery(home, event);
             outcomes.add(Status.DUPLICATE);
             return;
         }

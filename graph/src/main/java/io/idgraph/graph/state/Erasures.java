@@ -3,6 +3,7 @@ package io.idgraph.graph.state;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
@@ -29,6 +30,7 @@ public final class Erasures {
     private final Slice table;
     private final Counters counters;
     private final Blocklist blocklist;
+    private final Redeliveries redeliveries = new Redeliveries();
     private long highestFloor = Marks.NONE;
     private long highestReturnedFloor = Marks.NONE;
     private long suppressed;
@@ -79,6 +81,17 @@ public final class Erasures {
 
     public void noteMention() {
         lastMention = counters.position;
+    }
+
+    /** For an entry that has the very values which this floor's erasure removed. Since the fifth edition. */
+    public void noteRedelivery(Floor floor) {
+        noteMention();
+        redeliveries.add(floor.periods().getFirst().position(), counters.position);
+    }
+
+    /** The entries after a position bring back no values of the erasures up to the result. */
+    public long unrepeatedAfter(long position) {
+        return redeliveries.firstErasureAfter(position) - 1;
     }
 
     public boolean suppressesAny() {
@@ -240,12 +253,15 @@ public final class Erasures {
         return 2L * Long.BYTES * recentKeys.elements().length;
     }
 
-    void writeTo(ByteWriter out) {
+    void writeTo(ByteWriter out, Edition edition) {
         out.zigzag(highestFloor).varint(suppressed).varint(first).varint(latest);
         out.varint(lastMention).varint(concealedThrough).zigzag(highestReturnedFloor);
+        if (edition.isAtLeast(Edition.FIFTH)) {
+            redeliveries.writeTo(out);
+        }
     }
 
-    void restore(ByteReader in) {
+    void restore(ByteReader in, Edition edition) {
         highestFloor = in.zigzag();
         suppressed = in.varint();
         first = in.varint();
@@ -253,6 +269,9 @@ public final class Erasures {
         lastMention = in.varint();
         concealedThrough = in.varint();
         highestReturnedFloor = in.zigzag();
+        if (edition.isAtLeast(Edition.FIFTH)) {
+            redeliveries.restore(in);
+        }
         recentAfter = counters.barsChangedAt;
     }
 

@@ -450,7 +450,7 @@ public final class Home implements AutoCloseable {
             sharedRates.writeTo(out);
             horizons.writeTo(out.varint(counters.removedIdentifiers).varint(counters.lastRemoval));
             if (mayRemove()) {
-                erasures.writeTo(out.varint(counters.barsChangedAt).zigzag(counters.highestBar));
+                erasures.writeTo(out.varint(counters.barsChangedAt).zigzag(counters.highestBar), edition());
             } else {
                 out.varint(0);
             }
@@ -476,7 +476,7 @@ public final class Home implements AutoCloseable {
             counters.barsChangedAt = in.varint();
             if (mayRemove()) {
                 counters.highestBar = in.zigzag();
-                erasures.restore(in);
+                erasures.restore(in, edition());
             }
         }
     }

@@ -7,7 +7,6 @@ import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.Hotspots;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
-import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.server.api.Tenants.Tenant;
@@ -29,7 +28,6 @@ record ProfileCalls(Tenants tenants) {
                         .asQuick(),
                 Route.get(Route.TENANT + "/explain", Access.READ, tenants.withSpelling(this::explain)),
                 Route.get(Route.TENANT + "/links", Access.READ, tenants.withSpelling(this::links)),
-                Route.get(Route.TENANT + "/subject", Access.READ, tenants.withSpelling(this::subject)),
                 Route.get(Route.TENANT + "/held", Access.READ, tenants.withSpelling(this::held)),
                 Route.get(Route.TENANT + "/blocked", Access.READ, this::blocked),
                 Route.get(Route.TENANT + "/hotspots", Access.READ, this::hotspots));
@@ -81,28 +79,6 @@ record ProfileCalls(Tenants tenants) {
                         JsonParts.links(json, found.links());
                         json.writeBooleanField("truncated", found.truncated());
                     });
-                });
-    }
-
-    private CompletableFuture<Response> subject(Call call, Tenant tenant) {
-        return read(call, Query.subject(tenant.identifier(call, "identifier")), Subject::asOf)
-                .thenApply(found -> {
-                    ProfileView profile = found.profile();
-                    if (profile == null && found.blocked().isEmpty()) {
-                        return LookupResults.unknownIdentifier(found.asOf());
-                    }
-                    return Response.json(
-                            (profile == null ? 0 : profile.heldBytes()) + JsonParts.linkBytes(found.links()), json -> {
-                                if (profile == null) {
-                                    json.writeNumberField("as_of", found.asOf());
-                                } else {
-                                    JsonParts.profile(json, profile, found.asOf());
-                                }
-                                JsonParts.links(json, found.links());
-                                JsonParts.holds(json, found.held(), null, true);
-                                JsonParts.texts(json, "blocked", found.blocked());
-                                json.writeBooleanField("truncated", found.truncated());
-                            });
                 });
     }
 

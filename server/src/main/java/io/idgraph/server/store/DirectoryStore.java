@@ -12,6 +12,7 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
@@ -86,6 +87,9 @@ record DirectoryStore(Path root) implements BlockingStore {
         } catch (UncheckedIOException e) {
             throw explain(Objects.requireNonNull(e.getCause()));
         }
+        if (children.isEmpty() && !folder.isEmpty()) {
+            dropIfEmpty(folder);
+        }
         return children;
     }
 
@@ -100,6 +104,17 @@ record DirectoryStore(Path root) implements BlockingStore {
             // The folders from here up are in use.
         } catch (IOException e) {
             throw explain(e);
+        }
+    }
+
+    /** A failed upload leaves one, and no deletion of an object would ever take it along. */
+    private void dropIfEmpty(String folder) {
+        try {
+            if (Files.isDirectory(root.resolve(folder), LinkOption.NOFOLLOW_LINKS)) {
+                Files.delete(root.resolve(folder));
+            }
+        } catch (IOException _) {
+            // It has a draft, or this node may only read.
         }
     }
 

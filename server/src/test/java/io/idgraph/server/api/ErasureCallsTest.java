@@ -62,6 +62,28 @@ class ErasureCallsTest {
                 .anyMatch(body -> body.contains("#erased:"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aSubjectHasHerRetractedPairsUntilAnEndIsErased(int partitions) {
+        tenant = cluster.newTenant("{partitions:" + partitions + "}");
+        send(
+                admin,
+                "{op:'link',ts:1700000000000,identifiers:['login:eve','email:eve@example.com']}",
+                "{op:'link',ts:1700000000000,identifiers:['email:eve@example.com','device:clinic']}",
+                "{op:'unlink',id:'u',identifiers:['email:eve@example.com','device:clinic']}",
+                "{op:'unlink',id:'v',identifiers:['login:unseen','device:other']}");
+
+        JsonNode subject = get("/subject?identifier=login:eve");
+        assertThat(subject.get("retracted")).isEqualTo(json("[{pair:['email:eve@example.com','device:clinic']}]"));
+        assertThat(subject.get("truncated").asBoolean()).isFalse();
+        assertThat(get("/subject?identifier=login:unseen").get("retracted"))
+                .isEqualTo(json("[{pair:['login:unseen','device:other']}]"));
+
+        send(admin, "{op:'erase',id:'e',identifiers:['login:eve']}");
+        assertThat(get("/subject?identifier=device:clinic").get("retracted")).isEmpty();
+        admin.get(tenant + "/subject?identifier=email:eve@example.com").fails(404, "unknown_identifier");
+    }
+
     @Test
     void aWriteKeyNeitherErasesNorLearnsOfASuppression() {
         TestClient writer = cluster.client(cluster.newKey(tenant, "write"));

@@ -12,6 +12,7 @@ import io.idgraph.server.store.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -51,6 +52,21 @@ class ObjectStoresTest {
         assertThat(failureOf(() -> stores.open(directory + "/file/below").create("a", new byte[1])))
                 .hasMessage("Not a directory");
         assertThat(failureOf(() -> stores.open(directory + "/file").list(""))).hasMessage("Not a directory");
+    }
+
+    @Test
+    void theFolderOfAFailedUploadGoesOnceItHasNoDraft() throws IOException {
+        ObjectStore store = stores.open(directory.toString());
+        List<String> folders = List.of("abandoned/", "busy/", "empty/");
+        for (String folder : folders) {
+            Files.createDirectory(directory.resolve(folder));
+        }
+        Files.createFile(directory.resolve("busy/.draft-1"));
+        Files.setLastModifiedTime(Files.createFile(directory.resolve("abandoned/.draft-1")), FileTime.fromMillis(0));
+
+        folders.forEach(folder -> assertThat(await(() -> store.list(folder))).isEmpty());
+
+        assertThat(await(() -> store.list(""))).containsExactly("busy/");
     }
 
     @Test

@@ -1,0 +1,192 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever comes again, and whichever node is away, no file has values that the tenant calls purged. */
+class PurgedToTest extends PurgeFixture {
+    private static final Event ERASURE = operator(Op.ERASE, "request", 10, EMAIL);
+    private static final List<Event> HERS = List.of(
+            link(1, LOGIN, EMAIL, COOKIE),
+            link(2, COOKIE, "device:stranger"),
+            operator(Op.UNLINK, "retraction", 4, LOGIN, "device:retracted"),
+            operator(Op.ERASE, "second request", 10, LOGIN),
+            ERASURE);
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void redeliveriesNeverLeaveValuesBehindIt(long seed) {
+        var random = new Random(seed);
+        archiveFor(Duration.ofSeconds(30));
+        TenantEntry shop = tenantWithAda(seed % 2 == 0 ? 1 : 4);
+        long erasure = eraseAda(shop);
+        for (int round = 0; round < 8; round++) {
+            int seconds = random.nextInt(round % 4 == 3 ? 240 : 30);
+            for (int second = 0; second < seconds; second++) {
+                isPurgedEverywhere(shop, erasure);
+                cluster.world.runFor(1_000);
+            }
+            cluster.write("n1", shop, HERS.get(random.nextInt(HERS.size())));
+            isPurgedEverywhere(shop, erasure);
+            if (random.nextInt(3) == 0) {
+                cluster.world.machine(cluster.leaderOfHome(shop)).losePower();
+                cluster.startStopped();
+            }
+        }
+        within(Duration.ofMinutes(8), () -> isPurgedEverywhere(shop, erasure));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aDuplicateIsPurgedInItsTurn(int partitions) {
+        TenantEntry shop = tenantWithAda(partitions);
+        long erasure = eraseAda(shop);
+        awaitPurge(shop, erasure);
+        cluster.write("n0", shop, ERASURE);
+        assertThat(ada.onNodes()).isNotEmpty();
+        awaitPurge(shop, erasure);
+    }
+
+    @Test
+    void steadyRedeliveriesOfALaterErasureDoNotHoldItBack() {
+        TenantEntry shop = tenantWithAda(1);
+        long erasure = eraseAda(shop);
+        within(Duration.ofMinutes(1), () -> {
+            cluster.write("n0", shop, operator(Op.ERASE, "his", 10, "login:bob"), link(1, "login:bob"));
+            return fixture.describe(shop).purgedTo() >= erasure;
+        });
+        assertThat(ada.onNodes()).isEmpty();
+    }
+
+    @Test
+    void norDoTheNewVisitsOfSomebodyWhoWasSuppressedEarlier() {
+        TenantEntry shop = tenantWithAda(1);
+        cluster.write("n0", shop, new Event(Op.ERASE, "his", 10, List.of(Identifier.of("login:bob")), Flags.SUPPRESS));
+        long erasure = eraseAda(shop);
+        within(Duration.ofMinutes(1), () -> {
+            cluster.write("n0", shop, link(cluster.world.machine("n0").wallMillis(), "login:bob"));
+            return fixture.describe(shop).purgedTo() >= erasure;
+        });
+        assertThat(ada.onNodes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itWaitsForANodeWhoseReplicasWereRebuiltUntilThatIsBackOrRemoved(boolean returns) {
+        TenantEntry shop = tenantWithAda(1);
+        cluster.world.runFor(1_000);
+        cluster.world.machine("n2").kill();
+        cluster.world.addMachine("n3");
+        cluster.start("n3");
+        within(
+                Duration.ofMinutes(5),
+                () -> view().shards().stream()
+                        .noneMatch(shard -> shard.replicas().contains("n2")));
+        long erasure = eraseAda(shop);
+        cluster.world.runFor(60_000);
+        assertThat(ada.onNodes()).isNotEmpty().allMatch(name -> name.startsWith("n2/"));
+        assertThat(fixture.describe(shop).purgedTo()).isZero();
+
+        if (returns) {
+            cluster.startStoppedWithoutWaiting();
+            awaitPurge(shop, erasure);
+        } else {
+            cluster.wish(new Change.NodeDraining("n2"));
+            within(Duration.ofMinutes(1), () -> fixture.describe(shop).purgedTo() == erasure);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150, 400, 900, 3_000})
+    void aDeletedTenantLeavesFormerReplicasWheneverTheNodesDie(int afterMillis) {
+        TenantEntry shop = tenantWithAda(1);
+        grow();
+        int home = fixture.describe(shop).home();
+        cluster.wish(new Change.ReplicasWanted(home, NEWCOMERS));
+        cluster.world.runFor(20_000);
+        assertThat(ada.onNodes()).anyMatch(name -> name.matches("n[012]/.*"));
+
+        cluster.call("n0", service -> service.deleteTenant("shop"));
+        cluster.world.runFor(afterMillis);
+        cluster.nodeMachines().forEach(Machine::kill);
+        NEWCOMERS.forEach(node -> cluster.world.machine(node).kill());
+        NEWCOMERS.forEach(cluster::start);
+        cluster.startStopped();
+        within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
+    }
+
+    @Test
+    void refusalsGoWithThePurge() {
+        TenantEntry shop = tenantWithAda(1);
+        TenantEntry neighbour = fixture.tenant("neighbour", 1);
+        var refusal = new Refusal(1, "segment", "", "malformed", "Ada <" + EMAIL + ">");
+        List.of(shop, neighbour).forEach(tenant -> cluster.service("n1").noteRefusal(tenant, refusal));
+        cluster.world.runFor(1_000);
+        assertThat(refusalsOf(shop)).containsExactly(refusal);
+        awaitPurge(shop, eraseAda(shop));
+        assertThat(refusalsOf(shop)).isEmpty();
+        assertThat(refusalsOf(neighbour)).containsExactly(refusal);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anArchiveThatWasTurnedOffStillCounts(boolean abandons) {
+        TenantEntry shop = tenantWithAda(1);
+        archiveFor(Duration.ofMinutes(1));
+        cluster.world.await(cluster.node("n0").backups().turnOff(abandons, TimeLimit.NONE), CALL_MILLIS);
+        long erasure = eraseAda(shop);
+        awaitPurge(shop, erasure);
+        cluster.world.runFor(5_000);
+        assertThat(fixture.describe(shop).archivePurgedTo()).isEqualTo(abandons ? erasure : 0);
+
+        List<String> earlier = fixture.store().names();
+        archiveFor(Duration.ofMinutes(1));
+        for (int second = 0; second < 180; second++) {
+            assertThat(fixture.describe(shop).archivePurgedTo()).isZero();
+            cluster.world.runFor(1_000);
+        }
+        earlier.forEach(fixture.store()::lose);
+        within(Duration.ofMinutes(4), () -> isPurgedEverywhere(shop, erasure));
+    }
+
+    private List<Refusal> refusalsOf(TenantEntry tenant) {
+        return cluster.call("n2", service -> service.refusals(tenant));
+    }
+
+    private long eraseAda(TenantEntry tenant) {
+        cluster.call("n0", service -> service.putTenant(tenant.name(), PolicyChange.NONE.withPurgeAfter(0)));
+        return cluster.write("n0", tenant, ERASURE).position(0);
+    }
+
+    /** Fails if either field covers the erasure too early. */
+    private boolean isPurgedEverywhere(TenantEntry tenant, long erasure) {
+        TenantInfo info = fixture.describe(tenant);
+        if (info.purgedTo() >= erasure) {
+            assertThat(ada.onNodes()).isEmpty();
+        }
+        if (info.archivePurgedTo() >= erasure) {
+            assertThat(ada.inArchive()).isEmpty();
+        }
+        return Math.min(info.purgedTo(), info.archivePurgedTo()) >= erasure;
+    }
+}
