@@ -29,6 +29,7 @@ public final class Write {
     private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
     private int taken;
     private int saved;
+    private boolean isTimeless;
 
     public Write(EventBatch batch, RequestPart request, String spelling, long arrivedAt) {
         this(batch, request, spelling, arrivedAt, TimeLimit.NONE);
@@ -96,7 +97,16 @@ public final class Write {
     }
 
     boolean hasExpired() {
-        return limit.millisLeft() < 0;
+        return !isTimeless && limit.millisLeft() < 0;
+    }
+
+    /** For as long as nothing newer can overtake it, so that being late does no harm. */
+    public void setTimeless(boolean timeless) {
+        isTimeless = timeless;
+    }
+
+    boolean isTimeless() {
+        return isTimeless;
     }
 
     void giveUp() {

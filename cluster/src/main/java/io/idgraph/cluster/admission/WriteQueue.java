@@ -134,16 +134,17 @@ public final class WriteQueue {
 
     /** Drops writes whose senders have given up. */
     public void expire() {
-        failArrivedBefore(loop.millis() - EXPIRY_MILLIS);
+        long time = loop.millis() - EXPIRY_MILLIS;
+        failWhile(write -> write.arrivedAt() < time && !write.isTimeless());
     }
 
     public void close() {
-        failArrivedBefore(Long.MAX_VALUE);
+        failWhile(_ -> true);
     }
 
-    private void failArrivedBefore(long time) {
+    private void failWhile(Predicate<Write> such) {
         for (Lane lane : List.of(retractions, links)) {
-            for (Write write = lane.head(); write != null && write.arrivedAt() < time; write = lane.head()) {
+            for (Write write = lane.head(); write != null && such.test(write); write = lane.head()) {
                 write.giveUp();
             }
         }

@@ -50,6 +50,9 @@ public final class Epochs {
     /** For writes that have gathered. Beyond this, a round of the draft would hold the loop for several milliseconds. */
     private static final int GATHERED_EVENTS_PER_SLICE = 9_000;
 
+    /** An erasure that is alone in its epoch may make it long, since only so is it all or nothing. */
+    public static final int LONE_ERASURE_PAIRS_MAX = 16 * ErasurePlanner.HELD_PAIRS_MAX;
+
     private static final int DRAFTS_MAX = 3;
 
     /** One is committed while another runs. */
@@ -67,6 +70,9 @@ public final class Epochs {
     private final Deque<Draft> drafts = new ArrayDeque<>();
     /** For each epoch that is proposed and has not run, the state that it will leave. */
     private final Deque<EpochHeader> proposed = new ArrayDeque<>();
+
+    /** The write whose next event is an erasure that has begun, and the entries that last made way for it. */
+    private List<Write> erasing = List.of();
 
     private @Nullable Throwable failure;
     private boolean awaitsDelivery;
@@ -100,6 +106,11 @@ public final class Epochs {
         return !drafts.isEmpty() || !proposed.isEmpty();
     }
 
+    /** While this holds, nothing else may change the tenant: held pairs are gone, so the erasure must not be refused. */
+    public boolean isMidErasure() {
+        return !erasing.isEmpty() && !erasing.getFirst().result().isDone();
+    }
+
     /** Begins as many epochs as are worth having. Their writes are acknowledged once they have run here. */
     public void begin(HomeReplica home) {
         while (!queue.isEmpty() && isDue()) {
@@ -108,6 +119,8 @@ public final class Epochs {
                 draft(home, take(home), isRushed);
             } else if (isBusy()) {
                 return; // No catching up finds what an erasure reads, so it waits for the epochs ahead.
+            } else if (isMidErasure()) {
+                draft(home, queue.among(erasing::contains, () -> take(home)), isRushed);
             } else {
                 draft(home, queue.among(write -> write.erases() || write.isUnrequested(), () -> take(home)), isRushed);
                 draft(home, queue.among(write -> !write.erases(), () -> take(home)), isRushed);
@@ -141,7 +154,8 @@ public final class Epochs {
         context.counts().drafted(hasGathered, view.epoch() < home.view().epoch());
         var drafting = new Drafting(context);
         if (erases) {
-            var planner = new ErasurePlanner(home.rules(), view.placement(), batches, ErasurePlanner.HELD_PAIRS_MAX);
+            int pairsMax = EventBatch.count(batches) == 1 ? LONE_ERASURE_PAIRS_MAX : ErasurePlanner.HELD_PAIRS_MAX;
+            var planner = new ErasurePlanner(home.rules(), view.placement(), batches, pairsMax);
             drafts.add(new Draft(parts, view.epoch(), drafting.draft(tenant.ref(), view, planner), planner::wayOut));
         } else {
             var result = drafting.draft(shard.id(), tenant.ref(), view, batches, isRushed && isBusy(), begun++);
@@ -256,11 +270,7 @@ public final class Epochs {
             eventsMax = Math.max(1, events / 4);
             dropDrafts();
             if (events == 1) {
-                EventBatch lifts = draft.wayOut().get();
-                eventsMax = lifts.count();
-                var unrequested = new RequestPart(null, 0, lifts.count());
-                queue.addFirst(new Write(
-                        lifts, unrequested, home.spelling(), context.loop().millis()));
+                makeWayFor(draft, home);
             }
             return;
         }
@@ -286,7 +296,31 @@ public final class Epochs {
         }
     }
 
+    private void makeWayFor(Draft lone, HomeReplica home) {
+        Write.Part part = lone.parts().getFirst();
+        boolean erases = part.events().hasErasures();
+        if (erases && part.giveUpIfLate()) {
+            return;
+        }
+        EventBatch events = lone.wayOut().get();
+        eventsMax = events.count();
+        var wayOut = new Write(
+                events,
+                new RequestPart(null, 0, events.count()),
+                home.spelling(),
+                context.loop().millis());
+        queue.addFirst(wayOut);
+        if (erases) {
+            erasing = List.of(part.write(), wayOut);
+            part.write().setTimeless(true);
+        }
+    }
+
     private void propose(HomeReplica home, List<Write.Part> parts, long draftedAfter, EpochDraft found) {
+        if (!erasing.isEmpty() && parts.getLast().write().equals(erasing.getFirst())) {
+            erasing.getFirst().setTimeless(false);
+            erasing = List.of();
+        }
         int events = found.plan().events();
         EpochHeader header = proposed.isEmpty() ? EpochHeader.after(home.view()) : proposed.getLast();
         proposed.add(header.next(proposed.isEmpty() ? home.positionAfter(events) : header.afterPosition() + events));

@@ -368,7 +368,7 @@ public final class Sequencer {
             }
             return;
         }
-        boolean pauseIsDue = chores.needPause();
+        boolean pauseIsDue = chores.needPause() && !epochs.isMidErasure();
         if (writesTurn || !pauseIsDue) {
             writesTurn = false;
             chores.beforeWrites(home);

@@ -1,0 +1,83 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.identifiers;
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.epoch.Epochs;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A spread tenant erases Ada, whose kiosk has very many held pairs, while a release makes her several people. */
+@Tag("long")
+class CrowdedErasureTest {
+    private static final String KIOSK = "device:kiosk";
+    private static final int PER_WRITE = 5_000;
+    private static final int BEYOND_ONE_EPOCH = Epochs.LONE_ERASURE_PAIRS_MAX / PER_WRITE + 1;
+
+    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+    private final RestoreFixture fixture = new RestoreFixture(cluster);
+    private final TenantEntry tenant = fixture.tenant("t", 3);
+
+    @Test
+    void oneThatFitsAnEpochIsAllOrNothingThoughItsLeaderDies() {
+        assertAllOrNothing(4, true);
+    }
+
+    @Test
+    void noWriteComesBetweenTheEpochsOfALargerOne() {
+        assertAllOrNothing(BEYOND_ONE_EPOCH, false);
+    }
+
+    @Test
+    @ExpectedToFail("only the leader's memory says that the erasure has begun")
+    void aLargerOneIsAllOrNothingThoughItsLeaderDies() {
+        assertAllOrNothing(BEYOND_ONE_EPOCH, true);
+    }
+
+    private void assertAllOrNothing(int writes, boolean leaderDies) {
+        cluster.write("n0", tenant, link(1, "login:ada", KIOSK));
+        for (int from = 0; from < writes * PER_WRITE; from += PER_WRITE) {
+            cluster.write(
+                    "n0",
+                    tenant,
+                    IntStream.range(from, from + PER_WRITE)
+                            .mapToObj(i -> link(1, "login:u" + i, KIOSK))
+                            .toArray(Event[]::new));
+        }
+        String leader = cluster.leaderOfHome(tenant);
+        long before = fixture.describe(tenant).position();
+
+        var _ = send(leader, new Event(Op.ERASE, "e", 2, identifiers("login:ada"), Flags.IF_ONE_PERSON));
+        while (fixture.describe(tenant).position() == before) {
+            cluster.world.runFor(1);
+        }
+        if (leaderDies) {
+            cluster.world.machine(leader).kill();
+            cluster.startStopped();
+        }
+        cluster.world.await(send(leader, operator(Op.RELEASE, "r", 3, "login:ada", "login:bob")), 60_000);
+        cluster.world.runFor(20_000);
+
+        boolean kioskStays = cluster.resolve("n0", tenant, IdentityService.LATEST, KIOSK)
+                        .profiles()
+                        .getFirst()
+                != null;
+        assertThat(fixture.describe(tenant).counts().held()).isEqualTo(kioskStays ? writes * PER_WRITE : 0);
+    }
+
+    private CompletableFuture<?> send(String node, Event event) {
+        return cluster.service(node).write(tenant, "", EventBatch.of(List.of(event)));
+    }
+}
