@@ -55,7 +55,7 @@ that dated a removal back. Now the epoch that raises the first horizon goes to e
 ## Unsure links
 
 These counted as seen 30 days before their time, so that a fast clock cannot make a hub look slow. With an expiry of 7 days, today's cookie would have gone at once, and a redelivery would have brought it back. Only logins and emails,
-which never expire, still count that way. For older records the marks of a member's links count as sightings too. An identifier from before the upgrade that has no link, and was last named by an unsure one, can still go up to 30 days early.
+which never expire, still count that way. For older records the marks of a member's links count as sightings too. An identifier from before the upgrade that has no link, and was last named by an unsure one, [could go up to 30 days early](bugs/lone-cookie-expired-early.md).
 
 ## What went wrong
 

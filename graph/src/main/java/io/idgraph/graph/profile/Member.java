@@ -3,6 +3,8 @@ package io.idgraph.graph.profile;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * What the rules ask about one member when they judge a pair.
@@ -13,6 +15,9 @@ import io.idgraph.wire.ByteWriter;
  */
 public record Member(long age, long history, long intactSince, boolean hasCutEmail) {
     public static final Member NOBODY = new Member(-1, History.BLANK, 0, false);
+
+    /** Set by {@link #personOf} for an introduction that has been undone. No history has this bit in memory. */
+    public static final long MATCH_HAS_LEFT = 1 << 6;
 
     public static Member in(Profile profile, int member) {
         long history = profile.hasHistories() ? profile.history(member) : FormerHistory.of(profile, member, false);
@@ -27,7 +32,21 @@ public record Member(long age, long history, long intactSince, boolean hasCutEma
     /** The oldest login, else the oldest email, else {@link #NOBODY}. */
     public static Member personOf(Profile profile) {
         int person = profile.seniors().oldest(profile.count(Kind.LOGIN) > 0 ? Seniors.Role.LOGIN : Seniors.Role.EMAIL);
-        return person == IdentifierList.ABSENT ? NOBODY : in(profile, person);
+        if (person == IdentifierList.ABSENT) {
+            return NOBODY;
+        }
+        Member found = in(profile, person);
+        return found.is(History.INTRODUCED) && !found.hasMatchIn(profile)
+                ? new Member(found.age, found.history | MATCH_HAS_LEFT, found.intactSince, found.hasCutEmail)
+                : found;
+    }
+
+    /** Whether it is a login whose match is an email of this profile. That is nearly always the oldest. */
+    private boolean hasMatchIn(Profile profile) {
+        int emails = profile.count(Kind.LOGIN) == 0 ? 0 : profile.count(Kind.EMAIL);
+        IntPredicate isMatch = member -> profile.has(member) && History.isMatchOf(history, profile.age(member));
+        return (emails > 0 && isMatch.test(profile.seniors().oldest(Seniors.Role.EMAIL)))
+                || (emails > 1 && IntStream.range(0, profile.members().slots()).anyMatch(isMatch));
     }
 
     public boolean is(long flag) {

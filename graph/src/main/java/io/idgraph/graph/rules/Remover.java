@@ -8,9 +8,12 @@ import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Outcomes;
@@ -109,10 +112,23 @@ final class Remover {
         });
     }
 
-    private static boolean isDue(End end, String type, long ts) {
+    private boolean isDue(End end, String type, long ts) {
         return end.exists()
                 && PackedIdentifier.typeCountedAs(end.array, end.offset).equals(type)
-                && Sightings.isLastSeenBefore(end.profile(), end.member, ts);
+                && Sightings.isLastSeenBefore(end.profile(), end.member, ts)
+                && !mayHaveBeenSeenSince(end, ts);
+    }
+
+    /** Before the fourth edition an unsure link counted as seen 30 days early, and only a link's mark kept its time. */
+    private boolean mayHaveBeenSeenSince(End end, long ts) {
+        long seen = end.profile().seen(end.member);
+        return home.edition().isAtLeast(Edition.FIFTH)
+                && Marks.isDate(seen)
+                && end.profile().edges().degree(end.member) == 0
+                && ts
+                        <= Math.min(
+                                seen + Event.UNSURE_AHEAD_MILLIS_MAX,
+                                home.policy().thirdEditionUntil());
     }
 
     private void forgetPair(End a, End b, boolean anEndIsDue) {

@@ -78,8 +78,13 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
         return !apart
                 && profile.count(Kind.LOGIN) > 0
                 && profile.count(Kind.EMAIL) > 0
-                && first.person().is(History.INTRODUCED)
+                && isStillIntroduced(first.person())
                 && level() != Level.STRONG;
+    }
+
+    private boolean isStillIntroduced(Member login) {
+        return login.is(History.INTRODUCED)
+                && !(login.is(Member.MATCH_HAS_LEFT) && limits.edition().isAtLeast(Edition.FIFTH));
     }
 
     /** Held and retracted pairs count, so nothing clears the way for a stranger. */

@@ -14,6 +14,7 @@ import io.idgraph.graph.result.Status;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,20 @@ class UnknownHistoryTest {
         tenant.repair();
 
         assertThat(tenant.together(ADA, guest)).isFalse();
+    }
+
+    @Test
+    void aLoneCookieThatAnUnsureLinkNamedBeforeTheUpgradeDoesNotExpireEarly() {
+        begin(PolicyChange.NONE.underThirdEdition());
+        tenant.apply(flagged(Flags.UNSURE, NOW + 7 * HOUR, "cookie:c"));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW));
+        tenant.home.changePolicy(PolicyChange.NONE.withExpiry(Map.of("cookie", 7)));
+
+        tenant.sweep(NOW + 6 * 24 * HOUR);
+        assertThat(tenant.resolve("cookie:c")).isNotNull();
+
+        tenant.sweep(NOW + 9 * 24 * HOUR);
+        assertThat(tenant.resolve("cookie:c")).isNull();
     }
 
     private List<Event> playAcrossUpgrades(Edition atFirst, int seed) {

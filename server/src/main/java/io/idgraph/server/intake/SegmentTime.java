@@ -81,6 +81,11 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, 
         if (receiptError > 0 && ts > receivedAt) {
             return true;
         }
+        // A caller's timestamp just before the device's time only looks corrected. A delivery from a wrong clock took
+        // it.
+        if (ts == original && isTime(timestamp) && timestamp < ts && ts - timestamp <= ROUNDING_MILLIS) {
+            return true;
+        }
         // A timestamp after the device's time is by that clock too. It is chosen only while the clock shows as wrong,
         // so it is not the time that was remembered.
         boolean isAfterDevice = isTime(original) && !isReceipt(original) && ts > original;

@@ -34,6 +34,31 @@ class SegmentTimeTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {31, 40, 400})
+    void noRetryOutranksALaterUnlinkByATimestampBeforeTheDevicesTime(long daysFast) {
+        long hour = Duration.ofHours(1).toMillis();
+        long skew = 24 * daysFast * hour;
+        long device = RECEIVED + skew - 3_000;
+        for (long timestamp = device - 1; timestamp > RECEIVED - skew; timestamp -= hour) {
+            var first = SegmentTime.of(timestamp, device, RECEIVED + skew, RECEIVED);
+            boolean isUntimed = first.own() == Timestamps.ABSENT || first.isFromWrongClock(RECEIVED);
+            long markOfUnlink = Math.max(RECEIVED, isUntimed ? 0 : first.own());
+            for (long later = RECEIVED + hour; later < RECEIVED + 2 * skew; later += skew / 20) {
+                for (long sentAt : new long[] {RECEIVED + skew, later, later + skew}) {
+                    var retry = SegmentTime.of(timestamp, device, sentAt, later);
+
+                    assertThat(retry.own() <= markOfUnlink
+                                    || retry.isUnsure(later)
+                                    || retry.isFromWrongClock(later)
+                                    || (isUntimed && retry.own() == first.atLaterDelivery()))
+                            .as("%s after %s", retry, first)
+                            .isTrue();
+                }
+            }
+        }
+    }
+
     @Test
     void aCallersRightTimeBesideAWrongClockIsSure() {
         long device = RECEIVED + Duration.ofDays(40).toMillis();

@@ -78,7 +78,7 @@ record Holds(Policy policy) {
         return !claim.isApart()
                 && profile.owner.is("login")
                 && profile.owner.introduced
-                && profile.oldestEmail != null
+                && profile.all.contains(profile.owner.match)
                 && claim.level(policy) != Level.STRONG;
     }
 
