@@ -30,3 +30,8 @@ could have brought the links in that order anyway.
 - **Not built:** a sequence header, which protects only clients that send it.
 - **Considered:** keeping the connection, and refusing only a later write that has more than links. An ordinary client's unlink would then get 503 under overload, when it is most needed.
 - **Changed tests:** `WriteOrderTest` sent everything with the cluster's admin key. Its cases of a connection that is kept now use a write key. The case that was expected to fail passes with admin keys.
+
+## For every key since 0.5.1
+
+The order of two batches of links can decide who is merged, so every write that gets 429 now ends its connection. That has the cost measured above, which was not measured again. The hold of 20 ms is gone.
+`WriteOrderTest` has its case with a write key back, and no longer expects such a connection to be kept. After a short `timeout`, a write key still keeps its connection unless it has been seen to pipeline.

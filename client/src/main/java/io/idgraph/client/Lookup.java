@@ -25,7 +25,7 @@ final class Lookup {
     private final List<LookupQueue> tried = new ArrayList<>(2);
     private final List<LookupQueue> unanswered = new ArrayList<>(2);
     private volatile boolean isRepeat;
-    private volatile int togetherMax = Integer.MAX_VALUE;
+    private volatile boolean hasSmallQuota;
     private volatile Lane ownLane = Lane.QUICK;
     private volatile @Nullable URI lastToGiveUp;
     private Duration pause;
@@ -59,13 +59,9 @@ final class Lookup {
         return tenant;
     }
 
-    /** How many of its tenant's lookups may be in its request. */
-    int togetherMax() {
-        return togetherMax;
-    }
-
-    void wasOneOfTooMany(int together) {
-        togetherMax = Math.max(1, together / 2);
+    /** Whether it was in a request that its tenant's quota can never take. */
+    boolean hasSmallQuota() {
+        return hasSmallQuota;
     }
 
     boolean isOver() {
@@ -123,6 +119,9 @@ final class Lookup {
 
     private void retry(LookupQueue by, IdgraphException failure, Duration retryAfter) {
         boolean isOverload = failure.status() == 429;
+        if (failure.exceedsWholeQuota()) {
+            hasSmallQuota = true;
+        }
         synchronized (this) {
             unanswered.remove(by);
             lastFailure = failure;

@@ -23,6 +23,10 @@ final class LookupQueue {
     private static final Duration SPACING = Duration.ofMillis(1);
 
     private static final int LOOKUPS_MAX = 1_000;
+
+    /** Even a quota of one lookup a second takes so many at once. */
+    private static final int SMALL_QUOTA_LOOKUPS_MAX = 10;
+
     private static final int CHARACTERS_MAX = 256 << 10;
     private static final Request RESOLVE = Request.of("POST", "v1", "resolve");
 
@@ -145,8 +149,7 @@ final class LookupQueue {
             if (next.isOver()) {
                 continue;
             }
-            if (next.togetherMax() < LOOKUPS_MAX
-                    && heldBack.merge(next.tenant(), 1, Integer::sum) > next.togetherMax()) {
+            if (next.hasSmallQuota() && heldBack.merge(next.tenant(), 1, Integer::sum) > SMALL_QUOTA_LOOKUPS_MAX) {
                 waiting.addFirst(next);
                 break;
             }
@@ -164,7 +167,7 @@ final class LookupQueue {
             batch.forEach(lookup -> lookup.failed(this, failure, null, answer.retryAfter()));
             return;
         }
-        thinOutIfTooMany(batch, answers);
+
         for (int i = 0; i < batch.size(); i++) {
             deliver(
                     batch.get(i),
@@ -172,21 +175,6 @@ final class LookupQueue {
                     answers.profiles().get(i),
                     answers.asOf().get(asked.get(i).tenant()));
         }
-    }
-
-    /** Sent together again, they would be refused for ever. */
-    private static void thinOutIfTooMany(List<Lookup> batch, Answers answers) {
-        Map<String, List<Lookup>> byTenant = new HashMap<>();
-        for (int i = 0; i < batch.size(); i++) {
-            Found found = answers.profiles().get(i);
-            if (found != null
-                    && found.error() != null
-                    && IdgraphException.ofPart(found.error(), found.message()).exceedsWholeQuota()) {
-                byTenant.computeIfAbsent(batch.get(i).tenant(), unused -> new ArrayList<>())
-                        .add(batch.get(i));
-            }
-        }
-        byTenant.values().forEach(refused -> refused.forEach(lookup -> lookup.wasOneOfTooMany(refused.size())));
     }
 
     private static Answers read(Http.Answer<byte[]> answer, int count) {

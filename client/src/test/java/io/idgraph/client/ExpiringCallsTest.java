@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's decision that the client has given up must not be saved after the next one. */
 class ExpiringCallsTest {
@@ -48,6 +49,14 @@ class ExpiringCallsTest {
         assertThat(node.targets())
                 .filteredOn(target -> target.endsWith("sent_at=5"))
                 .hasSize(4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a date would cost each batch a round trip", withExceptions = AssertionError.class)
+    void soDoLinks() {
+        node.client().build().tenant("shop").send(List.of(Event.link(1, "cookie:c")));
+
+        assertThat(node.targets()).endsWith(EVENTS + "?sent_at=5");
     }
 
     @Test

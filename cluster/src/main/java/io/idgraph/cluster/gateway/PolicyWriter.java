@@ -8,7 +8,9 @@ import io.idgraph.cluster.shard.Commands.SetPolicy;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.sweep.TypeCount;
@@ -25,19 +27,47 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and deletes tenants, and changes their policies. A change names the position that the gateway last saw, and the home
- * refuses it if another has come since. Only a gateway that is still waiting then sends it again.
+ * refuses it if another has come since. Only a gateway that is still waiting then sends it again. The home also
+ * refuses one that was sent before the last that it took.
  */
 record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestIds requestIds, Descriptions describer) {
 
     private static final long SPREAD_WAIT_MILLIS = 3_000;
     private static final long POSITION_WAIT_MILLIS = 2_000;
     private static final long SPREAD_POLL_MILLIS = 25;
+    private static final long CONTROL_WAIT_MILLIS = 3_000;
+
+    /** No client has given up a younger change and made another, so its date is not held against it: clocks differ. */
+    private static final long FRESH_MILLIS = 250;
 
     /** What a count leaves of its call, for the change that follows it. */
     private static final long SAVING_MILLIS = 3_000;
 
+    /** Its caller may mean to make a successor, so it must not succeed on a tenant whose deletion this node has missed. */
     CompletableFuture<TenantInfo> put(String name, PolicyChange change, long deadline) {
-        return put(name, () -> directory.ensureTenant(name, deadline), change, deadline);
+        var isCurrent = new CompletableFuture<Boolean>();
+        return put(name, () -> findOrCreate(name, isCurrent, deadline), change, deadline)
+                .thenCompose(
+                        info -> isCurrent.thenCompose(
+                                current -> current
+                                        ? CompletableFuture.completedFuture(info)
+                                        : ServiceException.failed(
+                                                Failure.UNAVAILABLE,
+                                                "the policy is saved, but the control group has not confirmed that the tenant still exists")));
+    }
+
+    /** A policy can be changed while the control group is silent. */
+    private CompletableFuture<TenantEntry> findOrCreate(
+            String name, CompletableFuture<Boolean> isCurrent, long deadline) {
+        CompletableFuture<TenantEntry> found = directory.ensureTenant(name, deadline);
+        if (!found.isDone()) {
+            isCurrent.complete(true);
+            return found;
+        }
+        return directory
+                .refresh(Math.min(deadline, loop.millis() + CONTROL_WAIT_MILLIS))
+                .handle((_, thrown) -> isCurrent.complete(thrown == null))
+                .thenCompose(_ -> directory.ensureTenant(name, deadline));
     }
 
     CompletableFuture<TenantInfo> change(TenantEntry tenant, PolicyChange change, long deadline) {
@@ -133,7 +163,7 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                         tenant,
                         Method.CHANGE_POLICY,
                         (out, forwarded) -> {
-                            var body = new SetPolicy(change, seen, leapOfNewTenant(tenant.name()));
+                            var body = new SetPolicy(change, seen, leapOfNewTenant(tenant.name()), datingOf(change));
                             new ChangePolicy(tenant.seed(), !forwarded, id, body).writeTo(out);
                         },
                         deadline))
@@ -146,6 +176,16 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                             ? save(tenant, id, change, deadline)
                             : ServiceException.failed(Failure.UNAVAILABLE, "the policy kept changing");
                 });
+    }
+
+    private SetPolicy.Dating datingOf(PolicyChange change) {
+        Origin origin = change.origin();
+        if (origin == null || directory.level() < Levels.SECOND) {
+            return SetPolicy.Dating.NONE;
+        }
+        return directory.roughMillis() - origin.receivedAt() < FRESH_MILLIS
+                ? SetPolicy.Dating.FRESH
+                : SetPolicy.Dating.LATE;
     }
 
     /** The home's shard knows only of its own losses, and nothing of deleted tenants that had the name. */

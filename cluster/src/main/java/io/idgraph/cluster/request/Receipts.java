@@ -12,8 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests in a tenant's log. They are part of the home's replicated state, so they outlast leaders and moves. */
 public final class Receipts {
+    /** No position is this high. It is written only from the second level. */
+    private static final long HAS_POLICY_DATE = Long.MAX_VALUE;
+
+    /** No call lasts this long, so a greater difference is that of a clock which has jumped. */
+    private static final long OVERTAKING_MILLIS_MAX = 15_000;
+
     private final RequestLedger<Outcomes> ledger;
     private long policyPosition;
+    private long policySentAt;
 
     public Receipts(RecentResults recent) {
         ledger = new RequestLedger<>(recent, Outcomes::writeTo, Outcomes::read);
@@ -68,6 +75,14 @@ public final class Receipts {
         }
     }
 
+    /** Throws if the change is late, and the last one was sent after it. */
+    public void datePolicy(long sentAt, boolean isLate) {
+        if (isLate && sentAt < policySentAt && policySentAt - sentAt < OVERTAKING_MILLIS_MAX) {
+            throw new ServiceException(Failure.UNAVAILABLE, "a change of policy that was sent later has come first");
+        }
+        policySentAt = sentAt;
+    }
+
     public void policyChangedAt(long position) {
         policyPosition = position;
     }
@@ -78,11 +93,18 @@ public final class Receipts {
     }
 
     public void writeTo(ByteWriter out) {
+        if (policySentAt != 0) {
+            out.varint(HAS_POLICY_DATE).zigzag(policySentAt);
+        }
         ledger.writeTo(out.varint(policyPosition));
     }
 
     public void restore(ByteReader in) {
         policyPosition = in.varint();
+        if (policyPosition == HAS_POLICY_DATE) {
+            policySentAt = in.zigzag();
+            policyPosition = in.varint();
+        }
         ledger.restore(in);
     }
 

@@ -6,7 +6,7 @@ import io.idgraph.wire.ByteWriter;
 /**
  * Names one request of a client in all the copies that its gateway sends.
  *
- * @param node a hash of the gateway's node ID
+ * @param node a hash of the gateway's node ID, in one of a few series that its starts take in turn
  * @param life random for each start of that node
  * @param oldestOpen the gateway waits for none of its requests with a lower number
  */

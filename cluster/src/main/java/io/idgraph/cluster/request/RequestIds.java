@@ -11,13 +11,17 @@ import java.util.function.Function;
  * a part keeps its call's ID when it follows its tenant to another.
  */
 public final class RequestIds {
+    private static final long SERIES_MILLIS = 2_000;
+    private static final int SERIES = 4;
+
     private final int node;
     private final long life;
     private final LongLinkedOpenHashSet open = new LongLinkedOpenHashSet();
     private long nextNumber;
 
     public RequestIds(Loop loop, String nodeId) {
-        node = nodeId.hashCode();
+        // A home forgets a life after four more of its series. Those take longer than any call of that life can last.
+        node = nodeId.hashCode() + (Math.floorMod(loop.wallMillis() / SERIES_MILLIS, SERIES) << (Integer.SIZE - 2));
         life = loop.random().nextLong();
     }
 

@@ -437,6 +437,10 @@ final class CommandRunner {
         if (objection != null) {
             throw new ServiceException(Failure.CONFLICT, objection);
         }
+        Origin origin = change.origin();
+        if (origin != null && order.dating() != SetPolicy.Dating.NONE) {
+            home.receipts().datePolicy(origin.receivedAt(), order.dating() == SetPolicy.Dating.LATE);
+        }
         home.takePendingLeap();
         rules.changePolicy(change);
         policyChanged(home, change.upgradeAt() != null, change.origin());

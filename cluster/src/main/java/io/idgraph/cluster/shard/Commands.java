@@ -5,6 +5,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.control.api.Levels;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
@@ -84,19 +85,43 @@ public final class Commands {
     public record SetPolicy(
             PolicyChange change,
             long positionSeen,
-            @Nullable Leap leap) {
+            @Nullable Leap leap,
+            Dating dating) {
         /** Version 1 has no position, and an upgrade needs none. */
         public static final long NO_POSITION = Long.MAX_VALUE;
 
+        /** No change of policy begins with this byte. */
+        private static final int HAS_DATING = 100;
+
+        /** What the home does with the time in the change's origin. */
+        public enum Dating {
+            /** Nothing, as at the first level. */
+            NONE,
+            /** It keeps it. */
+            FRESH,
+            /** The same, but it refuses the change if the last one has a later time. */
+            LATE
+        }
+
+        public SetPolicy(PolicyChange change, long positionSeen, @Nullable Leap leap) {
+            this(change, positionSeen, leap, Dating.NONE);
+        }
+
+        public SetPolicy atLevel(int level) {
+            return level >= Levels.SECOND ? this : new SetPolicy(change, positionSeen, leap);
+        }
+
         public SetPolicy under(Edition edition) {
-            return new SetPolicy(change.under(edition), positionSeen, leap);
+            return new SetPolicy(change.under(edition), positionSeen, leap, dating);
         }
 
         public static SetPolicy read(ByteReader in) {
+            Dating dating = in.skipIf(HAS_DATING) ? in.constant(Dating.values()) : Dating.NONE;
             return new SetPolicy(
                     PolicyChange.read(in),
                     in.hasMore() ? in.varint() : NO_POSITION,
-                    in.hasMore() ? Leap.read(in) : null);
+                    in.hasMore() ? Leap.read(in) : null,
+                    dating);
         }
 
         public Command commandFor(TenantRef tenant) {
@@ -104,6 +129,9 @@ public final class Commands {
         }
 
         public void writeTo(ByteWriter out) {
+            if (dating != Dating.NONE) {
+                out.u8(HAS_DATING).constant(dating);
+            }
             change.writeTo(out);
             if (leap != null) {
                 leap.writeTo(out.varint(positionSeen));

@@ -222,12 +222,8 @@ public final class LocalDirectory implements Directory {
         if (wait != null) {
             return wait.thenCompose(_ -> ensureTenant(name, deadline));
         }
-        if (cachedTenant(name) == null) {
-            return create(name, deadline);
-        }
-        // The caller may mean to make a successor to a tenant whose deletion this node has missed.
-        return link.refresh(deadline)
-                .thenCompose(_ -> cachedTenant(name) == null ? ensureTenant(name, deadline) : tenant(name, deadline));
+        TenantEntry cached = cachedTenant(name);
+        return cached != null ? CompletableFuture.completedFuture(cached) : create(name, deadline);
     }
 
     private CompletableFuture<TenantEntry> create(String name, long deadline) {

@@ -143,6 +143,8 @@ public final class Api implements Application {
     public void failed(Request request, Throwable thrown) {
         if (WriteOrder.isUnavailable(thrown)) {
             stopWritesBehind(request);
+        } else if (errorOf(thrown).status() == 503) {
+            request.ifPipelining(() -> stopWritesBehind(request));
         }
     }
 
@@ -151,7 +153,7 @@ public final class Api implements Application {
         metrics.answered(request.label(), status, nanos);
         request.answered(status);
         if (status == 429) {
-            request.ifPipelining(() -> stopWritesBehind(request));
+            stopWritesBehind(request);
         }
     }
 
@@ -245,7 +247,7 @@ public final class Api implements Application {
             case READ -> withheldIfRevoked(call, readShares.read(call, () -> handler.serve(call)));
             case PROBE -> handler.serve(call);
             case EVENTS, OTHER -> {
-                call.countFromSending(health);
+                call.countFromSending(health, route.access());
                 yield handler.serve(call);
             }
         };

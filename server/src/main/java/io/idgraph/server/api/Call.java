@@ -7,6 +7,8 @@ import io.idgraph.server.http.Application;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Rank;
 import io.idgraph.server.http.Request;
+import io.idgraph.server.http.Standstills.Standstill;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,9 @@ record Call(
         @Nullable String knownTenant) {
     /** Clients are promised an answer within 8 seconds. */
     static final long TIMEOUT_MILLIS_MAX = 7_000;
+
+    /** How long a node that has stood still takes to read what came meanwhile. */
+    private static final long BACKLOG_MILLIS = 500;
 
     /** Whose share of the node the call uses. */
     String account() {
@@ -89,10 +94,27 @@ record Call(
         }));
     }
 
-    /** Counts the call's time from {@code sent_at}, so that an attempt which its client has given up does nothing. */
-    void countFromSending(NodeHealth health) {
-        if (text("sent_at") != null) {
+    /**
+     * Counts the call's time from {@code sent_at}, so that an attempt which its client has given up does nothing. One
+     * without that, which may have lain in the socket while this node stood still, counts from when that began.
+     */
+    void countFromSending(NodeHealth health, Access access) {
+        boolean isDated = text("sent_at") != null;
+        if (isDated) {
             request.ageTo(Math.clamp(health.nowMillis() - number("sent_at", 0, 0), 0, 2 * TIMEOUT_MILLIS_MAX));
+        }
+        Standstill still = request.lastStandstill();
+        if (still == null
+                || request.method().equals(HttpMethod.GET)
+                || request.ageMillis() + (isDated ? 0 : BACKLOG_MILLIS) < still.sinceEnd()) {
+            return;
+        }
+        // Nothing in such a call tells whether another has overtaken it. A client that still waits sends it again.
+        if (access == Access.TENANT_ADMIN || access == Access.CLUSTER_ADMIN) {
+            throw HttpError.unavailable("this node stood still while the request may have been waiting; send it again");
+        }
+        if (!isDated && (access == Access.WRITE || access == Access.SEGMENT)) {
+            request.ageTo(Math.min(still.sinceStart(), 2 * TIMEOUT_MILLIS_MAX));
         }
     }
 

@@ -172,9 +172,9 @@ final class MixedRequest {
         boolean isPassedOver = !isSentWithOthers
                 && !tenantsSent.contains(tenant)
                 && (failure == null || WriteOrder.isUnavailable(failure));
-        if (WriteOrder.isOverloaded(failure) || (isPassedOver && call.hasShortTimeout())) {
+        if (isPassedOver && call.hasShortTimeout()) {
             call.request().ifPipelining(() -> WriteOrder.stopBehind(call.request(), tenant));
-        } else if (isPassedOver) {
+        } else if (isPassedOver || WriteOrder.isOverloaded(failure)) {
             WriteOrder.stopBehind(call.request(), tenant);
         }
     }

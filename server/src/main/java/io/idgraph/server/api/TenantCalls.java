@@ -47,8 +47,8 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
     }
 
     private CompletableFuture<Response> put(Call call) {
-        PolicyChange change =
-                PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS)).from(EventIntake.originOf(call, nowMillis()));
+        PolicyChange change = PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS))
+                .from(EventIntake.originOf(call, nowMillis() - call.request().ageMillis()));
         boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin() && !MeantTenant.isStatedBy(call);
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
         boolean allowsUndated = ExpiryGuard.allowsUndated(call);

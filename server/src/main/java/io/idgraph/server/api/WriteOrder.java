@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Saves one connection's writes to a tenant in the order of their requests, also where one was answered before its fate was
  * known. The next waits for it. One that ends in doubt may land at any time, so no later one is sent, and the connection
  * ends. The same goes for one that was answered as unavailable before it was sent, since its client will send it again.
- * So will the client of one that was overloaded. New connections cost much then, so a key that sends only links keeps its
- * connection unless it has been seen to pipeline.
+ * So will the client of one that was overloaded. New connections cost much then, but no node can tell whether its
+ * refusal was read before the next request left.
  */
 final class WriteOrder {
     private static final AttributeKey<WriteOrder> OF_CONNECTION = AttributeKey.valueOf("write order");
@@ -170,7 +170,7 @@ final class WriteOrder {
         private void ended(String tenant, @Nullable Throwable thrown) {
             Unsettled sent = order.unsettled.computeIfAbsent(tenant, _ -> new Unsettled());
             boolean isKnown = !isUnavailable(thrown);
-            if (isOverloaded(thrown) && request.isPipelining()) {
+            if (isOverloaded(thrown)) {
                 order.stopped.add(tenant);
                 request.endConnection();
             }

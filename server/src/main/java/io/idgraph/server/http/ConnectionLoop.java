@@ -26,6 +26,10 @@ final class ConnectionLoop {
         return index;
     }
 
+    Standstills standstills() {
+        return threads.standstills;
+    }
+
     long longestStillMillis() {
         return threads.loopStillMillis();
     }

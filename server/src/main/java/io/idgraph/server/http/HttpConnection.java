@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ResponseWriter.Progress {
     private static final long QUEUED_NANOS_MAX = FairQueue.WAIT_MILLIS_MAX * 1_000_000;
 
-    /** In this time a new client shows whether it pipelines, which a refusal must know. */
-    private static final long FIRST_REFUSAL_DELAY_NANOS = 20_000_000;
-
     private enum State {
         IDLE,
         RECEIVING,
@@ -57,7 +54,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private State state = State.IDLE;
     private boolean advancing;
     private boolean isUnreadable;
-    private boolean hasAnswered;
     private volatile boolean endsWhenDrained;
     private volatile boolean isPipelining;
     private @Nullable Exchange exchange;
@@ -446,9 +442,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
         int status = response.status().code();
         long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request) : 0;
-        if (status == 429 && !hasAnswered) {
-            delay = Math.max(delay, FIRST_REFUSAL_DELAY_NANOS);
-        }
         if (delay > 0) {
             open.release(seat);
             channel.eventLoop().schedule(() -> send(open, response), delay, NANOSECONDS);
@@ -459,7 +452,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private void send(Exchange open, Response response) {
-        hasAnswered = true;
         if (isPipelining || bodies.isFollowedIn(input.bytes())) {
             isPipelining = true;
             open.request.answerGoesToPipeline();

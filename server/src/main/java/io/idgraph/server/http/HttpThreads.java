@@ -43,6 +43,10 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup acceptor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("accept"), Transport.BEST.ioHandlers());
 
+    final Standstills standstills = new Standstills(() -> NANOSECONDS.toMillis(System.nanoTime()));
+
+    private final Future<?> pulse =
+            acceptor.scheduleWithFixedDelay(standstills::pulse, 0, Standstills.PULSE_MILLIS, MILLISECONDS);
     private final EventLoopGroup group;
     private final List<EventLoopGroup> lookupThreads = new ArrayList<>();
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
@@ -155,6 +159,7 @@ final class HttpThreads implements AutoCloseable {
 
     @Override
     public void close() {
+        pulse.cancel(false);
         crews.forEach(crew -> crew.pulse.cancel(false));
         acceptor.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
         group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();

@@ -195,6 +195,11 @@ public final class Request {
         return connection.loop().longestStillMillis();
     }
 
+    /** Null if the process has never stood still. */
+    public Standstills.@Nullable Standstill lastStandstill() {
+        return connection.loop().standstills().last();
+    }
+
     /** Lets a refusal be held back for this long, should the thread be swamped with them. */
     public void setPatienceMillis(long millis) {
         patienceMillis = millis;

@@ -191,17 +191,22 @@ class WriteOrderTest {
     }
 
     @Test
-    void anyOtherClientWithAWriteKeyKeepsItsConnectionUnderOverload() throws Exception {
-        connection.send(EVENTS + "\r\n");
+    void anyOtherClientLosesItsConnectionUnderOverloadToo() throws Exception {
+        connection.send(EVENTS);
         fail(writes.take(), Failure.OVERLOADED);
 
-        assertThat(connection.read().head()).contains(" 429 ").doesNotContain("close");
+        assertThat(connection.read().head()).contains(" 429 ", "connection: close");
     }
 
     @ParameterizedTest
-    @CsvSource({"key, /v1/tenants/t/events", "admin, /v1/tenants/t/events", "admin, /v1/events"})
-    void norWhatIsTheFirstToBePipelinedAndCrossesTheRefusalIfTheKeyCanRetract(String key, String path)
-            throws Exception {
+    @CsvSource({
+        "key, /v1/tenants/t/events",
+        "admin, /v1/tenants/t/events",
+        "admin, /v1/events",
+        "write, /v1/tenants/t/events",
+        "write, /v1/events"
+    })
+    void norWhatIsTheFirstToBePipelinedAndCrossesTheRefusal(String key, String path) throws Exception {
         String write = request("POST", path, key, LINK);
         connection.send(write);
         CompletableFuture<Outcomes> first = writes.take();
@@ -214,6 +219,18 @@ class WriteOrderTest {
         assertThat(isClosed).isTrue();
         connection.send(write);
         assertThat(connection.readToEnd()).isEmpty();
+        assertThat(writes).isEmpty();
+    }
+
+    @Test
+    void norWhatIsBehindOneWhoseTenantWasSetAside() throws Exception {
+        connection.send(EVENTS + EVENTS);
+        CompletableFuture<Outcomes> first = writes.take();
+        node.answer("write", this::saveAtOnce);
+        fail(first, Failure.SET_ASIDE);
+
+        assertThat(connection.read().body()).contains("set_aside");
+        assertThat(connection.read().head()).contains(" 503 ", "connection: close");
         assertThat(writes).isEmpty();
     }
 

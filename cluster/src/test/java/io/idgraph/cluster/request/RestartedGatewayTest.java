@@ -1,0 +1,37 @@
+package io.idgraph.cluster.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestartedGatewayTest {
+    private final World world = new World(1);
+    private final Machine machine = world.addMachine("gateway");
+    private final Receipts receipts = new Receipts(new RecentResults());
+
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1_000, 1_500})
+    void aReceiptOutlastsItsCallWhileItsNodeKeepsRestarting(int millisPerStart) {
+        RequestId first = startAndWrite();
+        for (int millis = millisPerStart; millis <= 7_000; millis += millisPerStart) {
+            world.runFor(millisPerStart);
+            startAndWrite();
+        }
+
+        assertThat(receipts.savedEvents(first)).isOne();
+    }
+
+    private RequestId startAndWrite() {
+        RequestId id = new RequestIds(machine.start().loop(), machine.name())
+                .open(CompletableFuture::completedFuture)
+                .join();
+        receipts.file(List.of(new RequestPart(id, 0, 1)), List.of());
+        machine.kill();
+        return id;
+    }
+}
