@@ -106,6 +106,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [cluster-identity](cluster-identity.md): what a node believes of its peers and their clocks.
 - [one-identity](one-identity.md): why a restored cluster gets a new ID.
 - [census](census.md): checking shards against each other after a loss.
+- [limits-of-a-cold-restore](limits-of-a-cold-restore.md): what restored disks cannot know.
 - [exact-prefix](exact-prefix.md): why a tenant comes back exactly or not at all.
 - [tenants-set-aside](tenants-set-aside.md): confining bad state to one tenant.
 

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Losses in a cluster whose newer nodes have shards of their own. */
 class GrownClusterLossTest extends GrownClusterFixture {
@@ -61,6 +62,41 @@ class GrownClusterLossTest extends GrownClusterFixture {
 
         assertThat(idOf(tenant, "cookie:kept")).isNotNull();
         write(tenant, "cookie:last");
+    }
+
+    @Test
+    void anIdleTenantDoesNotDependOnAShardThatItHasLeft() {
+        int successor = grow();
+        List<Drive.Image> backups = backUpFoundersWithHome();
+        write(tenant, "cookie:after");
+        cluster.moveHome(tenant, successor, List.of(tenant.home()));
+        cluster.wish(tenant, successor, List.of(successor));
+        cluster.world.runFor(10_000);
+        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
+                .containsExactly(successor);
+
+        NEWCOMERS.forEach(node -> mark(node, true));
+        restoreFounders(backups);
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(40_000);
+
+        assertThat(idOf(tenant, "cookie:after")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no restored directory lists them", withExceptions = AssertionError.class)
+    void aRestoreWaitsForNodesThatJoinedAfterItsCopies() {
+        List<Drive.Image> backups = backUp();
+        int successor = grow();
+        cluster.moveHome(tenant, successor, List.of(successor));
+        write(tenant, "cookie:after");
+
+        restoreWithoutNewcomers(backups);
+        NEWCOMERS.forEach(node -> mark(node, true));
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(20_000);
+
+        assertThat(idOf(tenant, "cookie:after")).isNotNull();
     }
 
     private void restoreWhileAListedSuccessorIsDown() {

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup is taken at some stage of a recovery, and put back on the control group's nodes, the home's, or both. All nodes are then marked with one token. */
 @Tag("long")
@@ -91,6 +93,22 @@ class RestoredRecoveryTest extends GrownClusterFixture {
         assertThat(idOf(listed(), "cookie:recovered") == null).isEqualTo(recoveredGoesBack);
         cluster.world.runFor(15_000);
         assertThat(parts()).extracting(TenantLoad::tenant).containsOnly(listed().id());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the current disks have freed the original", withExceptions = CompletionException.class)
+    void halfAReplayBesideCurrentDisksLosesNothing() {
+        recoverWithBackups(1);
+        cluster.moveHome(listed(), original.home(), List.of(original.home()));
+        cluster.wish(new Change.ReplicasWanted(original.home(), FOUNDERS));
+        cluster.world.runFor(10_000);
+        restoreUnderWrites(Stage.HALF_REPLAYED, FOUNDERS);
+
+        if (acknowledgedSince.isEmpty()) {
+            cluster.recover(listed(), RecoveryRequest.EXACT);
+        }
+
+        assertHasAllItHad();
     }
 
     @Test

@@ -155,7 +155,7 @@ public final class TenantCommand {
             }
             if (recovered.keptAs() != null) {
                 terminal.remark(
-                        "Later positions are lost. The old records are kept as %s: export --remains reads them, and tenant delete frees them."
+                        "Events that only the old records or lost disks had are not in it. The old records are kept as %s: export --remains reads them, and tenant delete frees them."
                                 .formatted(recovered.keptAs()));
             }
             return Request.get();

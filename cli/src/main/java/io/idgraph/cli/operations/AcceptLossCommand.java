@@ -49,7 +49,10 @@ public final class AcceptLossCommand implements Callable<Integer> {
         int censusBefore = yes ? lastCensus(client) : 0;
         JsonNode report = client.call(
                 yes ? Request.of("POST", "v1", "cluster", "accept-loss").withJson(Map.of("gone", gone)) : list);
-        report.path("stalls").forEach(this::describe);
+        boolean lacksControl = report.path("stalls")
+                .valueStream()
+                .anyMatch(stall -> stall.path("id").asInt() == 0 && !isReopening(stall));
+        report.path("stalls").forEach(stall -> describe(stall, lacksControl));
         if (!report.path("silent_nodes").isEmpty()) {
             terminal.remark("No answer from " + names(report.path("silent_nodes")) + ".");
         }
@@ -99,12 +102,13 @@ public final class AcceptLossCommand implements Callable<Integer> {
                 : client.census().lastEnded();
     }
 
-    private void describe(JsonNode stall) {
+    /** Only the control group can let a shard reopen. */
+    private void describe(JsonNode stall, boolean lacksControl) {
         int id = stall.path("id").asInt();
         terminal.say("%s %s: %s; forgetful: %s; absent: %s"
                 .formatted(
                         VouchCommand.nameOf(id),
-                        isReopening(stall) ? "reopens" : "waits",
+                        isReopening(stall) && !lacksControl ? "reopens" : "waits",
                         stall.path("cause").asText().equals("no_copy")
                                 ? "no copy is left"
                                 : "best copy on " + stall.path("best").asText(),

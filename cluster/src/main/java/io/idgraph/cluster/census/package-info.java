@@ -8,7 +8,8 @@
  * <ul>
  *   <li>a slice lacks more than those write sets, or has one that the home lost;
  *   <li>it has no home, an unfinished one, or only one that had since moved on;
- *   <li>another shard or the archive has a later position.
+ *   <li>another shard or the archive has a later position;
+ *   <li>the archive may have had one: its log is damaged, or the cluster went on without it.
  * </ul>
  *
  * <p>Shards answer at different moments, so nothing is set aside or cleared unless two rounds agree. One control entry

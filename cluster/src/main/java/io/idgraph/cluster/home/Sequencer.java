@@ -299,14 +299,18 @@ public final class Sequencer {
         mustForgetEpochs = true;
     }
 
-    /** A few small write sets stay, since they can heal a slice that goes back. */
+    /**
+     * A few small write sets stay, since they can heal a slice that goes back. One for a shard that the tenant has left would
+     * only have it set aside then.
+     */
     private void forgetEpochsIfIdle(HomeReplica home) {
         if (eagerTicks == 0
                 && state == SequencerState.OPEN
                 && !epochs.isBusy()
                 && (mustForgetEpochs
                         || home.recent().bytes() > IDLE_EPOCH_BYTES_MAX
-                        || home.recent().hasOverflows())
+                        || home.recent().hasOverflows()
+                        || home.recent().writesBeyond(home.view().placement().shards()))
                 && sender.owesNothing(home)) {
             mustForgetEpochs = false;
             var delivered = new ForgetEpochs(sender.deliveredEpoch());

@@ -10,9 +10,11 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
@@ -169,7 +171,7 @@ public final class RemainingEvents {
         Neighbours neighbours = profile.edges().neighbours();
         for (; member < members.slots(); member++, pair = 0) {
             if (!members.isHole(member) && neighbours.degree(member) == 0) {
-                addLink(profile.hasSeen() ? profile.seen(member) : Marks.NONE, List.of(members.get(member)));
+                addLink(profile.hasSeen() ? profile.seen(member) : Marks.NONE, List.of(members.get(member)), 0);
             }
             for (; !members.isHole(member) && pair < neighbours.degree(member); pair++) {
                 if (isFull()) {
@@ -177,9 +179,11 @@ public final class RemainingEvents {
                 }
                 int other = neighbours.neighbour(member, pair);
                 if (other > member) {
+                    int edge = neighbours.edge(member, pair);
                     addLink(
-                            profile.edges().mark(neighbours.edge(member, pair)),
-                            List.of(members.get(member), members.get(other)));
+                            profile.edges().mark(edge),
+                            List.of(members.get(member), members.get(other)),
+                            profile.edges().flags(edge));
                 }
             }
         }
@@ -188,8 +192,11 @@ public final class RemainingEvents {
     }
 
     /** A pair that was released before releases had times has no mark, and only a time above that links it. */
-    private void addLink(long mark, List<Identifier> identifiers) {
-        events.add(new Event(Op.LINK, null, Math.max(mark, Marks.NONE + 1), identifiers));
+    private void addLink(long mark, List<Identifier> identifiers, int flags) {
+        // A confirmed link would also lift the doubts about a pair.
+        boolean isConfirmed = (flags & ~LinkFlags.ONCE_RETRACTED) == LinkFlags.CONFIRMED;
+        events.add(new Event(
+                Op.LINK, null, Math.max(mark, Marks.NONE + 1), identifiers, isConfirmed ? Flags.CONFIRMED : 0));
     }
 
     /** Two shards may give one pair different marks, and the second must not pass for a duplicate. */

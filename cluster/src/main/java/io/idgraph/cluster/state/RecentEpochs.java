@@ -113,6 +113,11 @@ public final class RecentEpochs {
         return outboxes.stream().anyMatch(outbox -> !outbox.overflows().isEmpty());
     }
 
+    public boolean writesBeyond(List<Integer> shards) {
+        return outboxes.stream()
+                .anyMatch(outbox -> !shards.containsAll(outbox.writeSets().keySet()));
+    }
+
     public int size() {
         return outboxes.size();
     }

@@ -3,6 +3,7 @@ package io.idgraph.server.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.api.RemainsPage;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.server.http.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +80,9 @@ record RecoveryCalls(Tenants tenants) {
                         }
                         json.writeNumberField("ts", event.ts());
                         JsonParts.texts(json, "identifiers", event.identifiers());
+                        if ((event.flags() & Flags.CONFIRMED) != 0) {
+                            json.writeBooleanField("confirmed", true);
+                        }
                     });
                     RemainsPage.Cursor next = page.next();
                     json.writeStringField(

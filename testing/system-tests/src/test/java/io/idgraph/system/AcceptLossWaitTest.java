@@ -16,7 +16,7 @@ class AcceptLossWaitTest {
 
     @Test
     void aReopeningThatWasGivenUpIsNoSuccess() throws IOException {
-        Run run = acceptLoss(0);
+        Run run = acceptLoss(0, REOPENING);
 
         assertThat(run.exitCode()).isOne();
         assertThat(run.out()).doesNotContain("No tenant has gone back");
@@ -25,13 +25,21 @@ class AcceptLossWaitTest {
 
     @Test
     void oneThatEndedInACensusIs() throws IOException {
-        Run run = acceptLoss(1);
+        Run run = acceptLoss(1, REOPENING);
 
         assertThat(run.exitCode()).isZero();
         assertThat(run.out()).contains("No tenant has gone back");
     }
 
-    private static Run acceptLoss(int newCensuses) throws IOException {
+    @Test
+    void noShardIsSaidToReopenWhileTheControlGroupIsLost() throws IOException {
+        Run run = acceptLoss(0, "{\"id\":0,\"cause\":\"no_copy\",\"reopening\":false}," + REOPENING);
+
+        assertThat(run.exitCode()).isOne();
+        assertThat(run.out()).contains("Shard 2 waits").doesNotContain("reopens");
+    }
+
+    private static Run acceptLoss(int newCensuses, String stalls) throws IOException {
         AtomicInteger lastCensus = new AtomicInteger(3);
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", call -> {
@@ -42,7 +50,7 @@ class AcceptLossWaitTest {
                 byte[] answer = (path.endsWith("census")
                                 ? "{\"open\":false,\"last_ended\":%d,\"keys_suspended\":false,\"tenants\":[]}"
                                         .formatted(census)
-                                : "{\"stalls\":[%s],\"silent_nodes\":[]}".formatted(isOrder ? REOPENING : ""))
+                                : "{\"stalls\":[%s],\"silent_nodes\":[]}".formatted(isOrder ? stalls : ""))
                         .getBytes(UTF_8);
                 call.sendResponseHeaders(200, answer.length);
                 call.getResponseBody().write(answer);

@@ -1,0 +1,41 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Op;
+import io.idgraph.simulated.Drive;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a cold restore without an archive cannot know. The argument is in journal/limits-of-a-cold-restore.md. */
+class OpenRecoveryIssuesTest extends LossFixture {
+    private final TenantEntry tenant = tenantWithHistory(1);
+    private final List<Drive.Image> backup = backUp();
+
+    @Test
+    @ExpectedToFail(value = "no restored disk has the erasure", withExceptions = AssertionError.class)
+    void anErasureOutlivesARestoreWithoutAnArchive() {
+        cluster.write("n0", tenant, operator(Op.ERASE, "e", 5, "cookie:kept"));
+
+        restore(backup);
+
+        assertThat(idOf(tenant, "cookie:kept")).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the clocks order two restores of one backup", withExceptions = AssertionError.class)
+    void positionsRiseThoughTheClocksAreSetBackBetweenTwoRestores() {
+        restore(backup);
+        long first = write(tenant, "cookie:first");
+        cluster.nodeMachines()
+                .forEach(machine -> machine.jumpWallClock(-Duration.ofDays(1).toMillis()));
+
+        restore(backup);
+
+        assertThat(write(tenant, "cookie:second")).isGreaterThan(first);
+    }
+}

@@ -1,0 +1,24 @@
+package io.idgraph.control.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class OldForkTest {
+    @Test
+    @ExpectedToFail(value = "the catalog keeps only its last 64 leaps", withExceptions = AssertionError.class)
+    void aForkShowsAfterManyElections() {
+        var catalog = new Catalog();
+        var random = new Random(1);
+        catalog.apply(Leaps.atElection(catalog.version(), random));
+        long forked = catalog.version() + 1;
+
+        for (int election = 0; election < 100; election++) {
+            catalog.apply(Leaps.atElection(catalog.version(), random));
+        }
+
+        assertThat(catalog.hasSkipped(forked)).isTrue();
+    }
+}
