@@ -241,7 +241,7 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
 
     private void addOthersAt(long key, Deque<Named> waiting) {
         for (Event event : Objects.requireNonNullElse(others.remove(key), List.<Event>of())) {
-            mayHoldLinks |= event.op() == Op.BLOCK || event.op() == Op.PART;
+            mayHoldLinks |= event.op() == Op.BLOCK || event.op() == Op.PART || event.op() == Op.HOLD;
             event.identifiers().forEach(each -> waiting.add(new Named(each, false)));
         }
     }

@@ -157,7 +157,7 @@ public final class EventBatch {
         for (EventCursor event = cursor(); event.next(); ) {
             count += switch (event.op()) {
                 case PART, EXPIRE, CONCEAL, DETACH -> 0;
-                case LINK, UNLINK, RELEASE, UNBLOCK -> 1;
+                case LINK, UNLINK, RELEASE, UNBLOCK, HOLD -> 1;
                 case RETRY, BLOCK, ERASE, UNSUPPRESS ->
                     String.valueOf(event.event().id()).startsWith("auto-") ? 0 : 1;
             };

@@ -19,7 +19,9 @@ public enum Op {
     /** Only the system sends it. It takes the text out of the retracted pair of two fingerprints. */
     CONCEAL(2),
     /** Only the system sends it. It drops a held pair ahead of an erasure that has too many for one epoch. */
-    DETACH(2);
+    DETACH(2),
+    /** Holds linked pairs until they are tried again, so that a revert can have them judged anew. */
+    HOLD(2);
 
     private final int fewestIdentifiers;
     private final String text = name().toLowerCase(Locale.ROOT);
@@ -39,7 +41,13 @@ public enum Op {
 
     /** Whether it may take links away. */
     public boolean cuts() {
-        return this == UNLINK || this == BLOCK || this == PART || this == EXPIRE || this == ERASE || this == DETACH;
+        return this == UNLINK
+                || this == BLOCK
+                || this == PART
+                || this == EXPIRE
+                || this == ERASE
+                || this == DETACH
+                || this == HOLD;
     }
 
     public boolean changesProfiles() {

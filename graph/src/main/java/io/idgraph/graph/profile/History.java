@@ -49,6 +49,12 @@ public final class History {
         return (history & ~bitsOf(kind)) | Long.expand(count, bitsOf(kind));
     }
 
+    /** A count that has reached its most may stand for any number, so it stays. */
+    public static long withoutPartner(long history, Kind kind) {
+        int count = everPaired(history, kind);
+        return count == 0 || count == COUNT_MAX ? history : withPartners(history, kind, -1);
+    }
+
     /** A login's match is the first email that shared its profile, and the reverse. */
     public static boolean hasMatch(long history) {
         return history >>> MATCH_SHIFT != 0;

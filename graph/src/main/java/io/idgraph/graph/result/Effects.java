@@ -13,7 +13,8 @@ import java.util.List;
  *
  * <pre>
  * row   the position, as a varint; a blob with the event and its origin; a blob of notes
- * note  a {@link Kind}; a byte with the places of the pair's ends among the event's identifiers
+ * note  a {@link Kind}; a byte with the places of the pair's ends among the event's identifiers; after
+ *       {@link Kind#LINKED_UNTIL}, a position as a varint
  * </pre>
  */
 public final class Effects {
@@ -29,14 +30,23 @@ public final class Effects {
         LINKED,
         LINKED_AFTER_HOLD,
         /** It was linked until a block cut it. */
-        LINKED_AFTER_CUT;
+        LINKED_AFTER_CUT,
+        /** From the fifth edition, beside one of the last three: its ends were in one profile already. */
+        WITHIN,
+        /** From the fifth edition, for a pair that was held until now, and for each of an unlink or a hold. */
+        LINKED_UNTIL;
+
+        public boolean links() {
+            return this == LINKED || wasHeld();
+        }
 
         public boolean wasHeld() {
             return this == LINKED_AFTER_HOLD || this == LINKED_AFTER_CUT;
         }
     }
 
-    public record Note(Kind kind, int first, int second) {}
+    /** @param until with {@link Kind#LINKED_UNTIL}, the position that ended its link, or 0 if it had none since it came to stand */
+    public record Note(Kind kind, int first, int second, long until) {}
 
     /** The cursor is before its only event. */
     public record Row(long position, EventCursor event, ByteReader packedNotes) {
@@ -49,7 +59,8 @@ public final class Effects {
             for (ByteReader in = packedNotes.fork(); in.hasMore(); ) {
                 Kind kind = in.constant(KINDS);
                 int places = in.u8();
-                notes.add(new Note(kind, places / Event.IDENTIFIERS_MAX, places % Event.IDENTIFIERS_MAX));
+                long until = kind == Kind.LINKED_UNTIL ? in.varint() : 0;
+                notes.add(new Note(kind, places / Event.IDENTIFIERS_MAX, places % Event.IDENTIFIERS_MAX, until));
             }
             return notes;
         }
@@ -72,6 +83,11 @@ public final class Effects {
         /** For the event that is added next. */
         public void note(Kind kind, int first, int second) {
             notes.constant(kind).u8(first * Event.IDENTIFIERS_MAX + second);
+        }
+
+        public void noteLinkedUntil(int first, int second, long position) {
+            note(Kind.LINKED_UNTIL, first, second);
+            notes.varint(position);
         }
 
         public void add(long position, EventCursor event) {

@@ -10,10 +10,12 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.FormerHistory;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
 import java.util.List;
@@ -46,11 +48,16 @@ final class CurrentRules implements Rulebook {
             upgrade(workspace.draft(i));
         }
         if (!event.op().sees() && event.op() != Op.RETRY) { // Of those, only the linker can tell.
+            if ((event.op() == Op.UNLINK || event.op() == Op.HOLD)
+                    && home.edition().isAtLeast(Edition.FIFTH)) {
+                noteEndsOfLinks();
+            }
             decision.effects().add(home.position(), event);
         }
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker().apply(event);
-            case UNLINK -> cutter().unlink(event.ts());
+            case UNLINK -> cutter().unlink(event);
+            case HOLD -> cutter().hold();
             case BLOCK -> withBlocksListed(() -> cutter().block(event.ts()));
             case PART -> cutter().part();
             case EXPIRE -> remover().expire(Objects.requireNonNull(event.id()), event.ts());
@@ -66,6 +73,14 @@ final class CurrentRules implements Rulebook {
             }
             case DETACH -> remover().detach();
         }
+    }
+
+    private void noteEndsOfLinks() {
+        cutter().forEachPair((a, b) -> {
+            Claim claim = claims.of(a, b);
+            long until = claim == null ? 0 : claim.isHeld() ? claim.linkedUntil() : home.position();
+            decision.effects().noteLinkedUntil(a.place, b.place, until);
+        });
     }
 
     /** The blocklist has an erased identifier only for the length of an event that blocks or unblocks it. */

@@ -6,12 +6,12 @@ import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Workspace;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
-import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
-import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Claim;
@@ -19,13 +19,18 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 
 /**
- * The events that take links away: unlink, block and part. All of an event's edges are removed first, and then each
+ * The events that take links away: unlink, hold, block and part. All of an event's edges are removed first, and then each
  * profile that lost one is split once. A block can make a quarter of a million pieces, so the work is left as
  * {@link Steps}.
  */
 final class Cutter {
+    /** A revert names each unlink after the position that it undoes. */
+    private static final Pattern ID_OF_REVERT = Pattern.compile("revert-[0-9]+");
+
     private final Home home;
     private final Workspace workspace;
     private final ProfileStore profiles;
@@ -34,6 +39,7 @@ final class Cutter {
     private final Splitter splitter;
     private final Steps steps;
     private final SplitRetries retries;
+    private final Watch watch;
     private final End neighbour = new End();
 
     Cutter(Decision decision, Claims claims) {
@@ -45,14 +51,31 @@ final class Cutter {
         steps = decision.steps();
         splitter = new Splitter(decision);
         retries = new SplitRetries(decision, splitter);
+        watch = new Watch(decision);
     }
 
-    void unlink(long ts) {
+    void forEachPair(BiConsumer<End, End> action) {
         for (int i = 0; i < workspace.endCount(); i++) {
             for (int j = i + 1; j < workspace.endCount(); j++) {
-                retract(workspace.end(i), workspace.end(j), ts);
+                action.accept(workspace.end(i), workspace.end(j));
             }
         }
+    }
+
+    void hold() {
+        forEachPair((a, b) -> {
+            if (a.edgeTo(b) != Edges.ABSENT) {
+                holdAsShared(a, b);
+            }
+        });
+        retries.splitAndQueue();
+        steps.once(() -> outcomes.add(Status.APPLIED));
+    }
+
+    void unlink(EventCursor event) {
+        boolean reverts = isFifth()
+                && ID_OF_REVERT.matcher(Objects.requireNonNull(event.id())).matches();
+        forEachPair((a, b) -> retract(a, b, event.ts(), reverts));
         retries.splitAndQueue();
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
@@ -74,6 +97,9 @@ final class Cutter {
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
             IntList members = end.exists() ? end.profile().edges().provisionalNeighbours(end.member) : IntList.of();
+            if (!members.isEmpty()) {
+                retries.noteWaiting(end.draft());
+            }
             // From the last, so that no removal moves the rest of a long list of neighbours.
             steps.repeat(
                     members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
@@ -82,20 +108,32 @@ final class Cutter {
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
-    private void retract(End a, End b, long ts) {
+    /** A pair that is reverted ends as one that was retracted before it ever stood, so it makes nobody a hub. */
+    private void retract(End a, End b, long ts, boolean reverts) {
         Claim claim = claims.of(a, b);
         PairRecord past = claims.retraction(a, b, claim);
         long mark = Math.max(ts, claim == null ? past.mark() : claim.mark());
-        PairRecord retraction = PairRecord.retracted(claim == null ? past.state() : PairState.FORMER, mark, false);
+        PairState state = claim == null ? past.state() : reverts ? PairState.NONE : PairState.FORMER;
+        PairRecord retraction = PairRecord.retracted(state, mark, false);
+        if (claim != null && reverts) {
+            claims.drop(a, b, claim);
+        }
         // An unlink without a date is only known to be as new as the mark.
         claims.retract(
                 a,
                 b,
-                claim,
+                reverts ? null : claim,
                 Marks.isDate(ts) ? retraction.withRetractionAt(Math.max(ts, past.retractedAt())) : retraction);
         if (claim != null && !claim.isHeld()) {
             removeEdge(a, b);
         }
+        if (claim != null && reverts) {
+            watch.uncountPartners(a, b);
+        }
+    }
+
+    private boolean isFifth() {
+        return home.edition().isAtLeast(Edition.FIFTH);
     }
 
     private void cutAllLinks(End blocked) {
@@ -114,9 +152,8 @@ final class Cutter {
     }
 
     private void holdAsShared(End a, End b) {
-        retries.noteWaiting(a.draft());
         Claim linked = Objects.requireNonNull(claims.of(a, b));
-        claims.hold(a, b, linked, linked.heldAs(HoldReason.SHARED, 0).with(LinkFlags.PROVISIONAL, false));
+        claims.hold(a, b, linked, linked.partedBy(isFifth() ? home.position() : 0));
         removeEdge(a, b);
     }
 

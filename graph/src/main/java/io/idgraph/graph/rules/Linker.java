@@ -105,23 +105,34 @@ final class Linker {
     /** Returns the pair's claim afterwards, or null if it has none. */
     private @Nullable Claim applyToPair(EventCursor event, End a, End b) {
         Claim before = claims.of(a, b);
+        boolean wasApart = !a.sharesProfileWith(b);
         Claim after = switch (event.op()) {
             case LINK -> before == null ? linkAnew(event, a, b) : linkAgain(event, a, b, before);
             case RELEASE -> release(event, a, b, before);
             default -> before != null && before.isHeld() ? attempt(a, b, before, before, false) : before;
         };
         if (after != null) {
-            noteEffect(a, b, before, after);
+            noteEffect(a, b, before, after, wasApart);
         }
         return after;
     }
 
-    private void noteEffect(End a, End b, @Nullable Claim before, Claim after) {
+    private void noteEffect(End a, End b, @Nullable Claim before, Claim after, boolean wasApart) {
         if (before == null) {
             effects.note(after.isHeld() ? Effects.Kind.HELD : Effects.Kind.LINKED, a.place, b.place);
         } else if (before.isHeld() && !after.isHeld()) {
             var kind = before.is(Claim.CUT) ? Effects.Kind.LINKED_AFTER_CUT : Effects.Kind.LINKED_AFTER_HOLD;
             effects.note(kind, a.place, b.place);
+        }
+        if (!after.isHeld()
+                && (before == null || before.isHeld())
+                && home.edition().isAtLeast(Edition.FIFTH)) {
+            if (!wasApart) {
+                effects.note(Effects.Kind.WITHIN, a.place, b.place);
+            }
+            if (before != null) {
+                effects.noteLinkedUntil(a.place, b.place, before.linkedUntil());
+            }
         }
         isEffective |= before == null
                 || before.reason() != after.reason()

@@ -44,6 +44,12 @@ final class Watch {
         count(b, a.kind, isFirst, doubted);
     }
 
+    /** Call after a standing pair has been reverted. A contest is not taken back. */
+    void uncountPartners(End a, End b) {
+        uncount(a, b.kind);
+        uncount(b, a.kind);
+    }
+
     /** Call after a pair has been linked or held for the first time ever. */
     void noteFirstTry(End a, End b, boolean wasApart, boolean heldAsShared) {
         partnerRate.noteNewPartner(a);
@@ -94,6 +100,14 @@ final class Watch {
         profiles.willChange(end.draft());
         end.profile().setHistory(end.member, history);
         note(end);
+    }
+
+    private void uncount(End end, Kind partner) {
+        partnerRate.recount(end, 0);
+        if (partner.isPersonal()) {
+            profiles.willChange(end.draft());
+            end.profile().setHistory(end.member, History.withoutPartner(end.history(), partner));
+        }
     }
 
     /** An erasure takes an identifier's history, so one that comes back may have been anybody's. */

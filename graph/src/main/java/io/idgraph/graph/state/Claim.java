@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param block the position at which the block began that cut or holds it, or 0
  * @param cutAt the position at which it was cut, or 0 if it is not cut or an earlier edition cut it
  * @param pageOfOlder where its older end has filed it, or {@link Partners#NOT_FILED}
+ * @param partedAt the position at which a part or a hold ended its link, or 0. The fourth edition did not keep it
  */
 public record Claim(
         @Nullable HoldReason reason,
@@ -31,7 +32,8 @@ public record Claim(
         long block,
         long cutAt,
         long pageOfOlder,
-        long pageOfYounger) {
+        long pageOfYounger,
+        long partedAt) {
     /** A block has cut it, and it has not linked since. */
     public static final int CUT = 16;
     /** It is stored as a {@link PairRecord}, so its ends have counted less of it. */
@@ -50,14 +52,15 @@ public record Claim(
 
     /** One that is linked, or has yet to be tried. */
     public static Claim of(long mark, int flags) {
-        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED);
+        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED, 0);
     }
 
     /** The pair with this value in the pair table, or null if that is not a held pair's. */
     public static @Nullable Claim read(byte[] value, boolean hasEmail) {
         ByteReader in = new ByteReader(value);
         if (in.skipIf(FORM)) {
-            return new Claim(in.constant(REASONS), in.zigzag(), in.u8(), next(in), next(in), next(in), next(in));
+            return new Claim(
+                    in.constant(REASONS), in.zigzag(), in.u8(), next(in), next(in), next(in), next(in), next(in));
         }
         PairRecord former = isPastEntry(value) ? PairRecord.NEVER_SEEN : PairRecord.of(value);
         return former.isHeld() ? from(former, hasEmail) : null;
@@ -102,7 +105,7 @@ public record Claim(
                 .zigzag(mark)
                 .u8(flags);
         int end = out.size();
-        for (long number : new long[] {block, cutAt, pageOfOlder, pageOfYounger}) {
+        for (long number : new long[] {block, cutAt, pageOfOlder, pageOfYounger, partedAt}) {
             out.varint(number);
             end = number == 0 ? end : out.size();
         }
@@ -123,20 +126,31 @@ public record Claim(
 
     /** The mark only rises. */
     public Claim with(long ts, int newFlags) {
-        return new Claim(reason, Math.max(mark, ts), newFlags, block, cutAt, pageOfOlder, pageOfYounger);
+        return new Claim(reason, Math.max(mark, ts), newFlags, block, cutAt, pageOfOlder, pageOfYounger, partedAt);
     }
 
     public Claim heldAs(HoldReason newReason, long newBlock) {
         int newFlags = newReason == HoldReason.BLOCKED ? flags | DEFERRED : flags;
-        return new Claim(newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger);
+        return new Claim(newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger, partedAt);
     }
 
     public Claim cutBy(long position) {
-        return new Claim(HoldReason.BLOCKED, mark, flags | CUT, position, position, pageOfOlder, pageOfYounger);
+        return new Claim(
+                HoldReason.BLOCKED, mark, flags | CUT, position, position, pageOfOlder, pageOfYounger, partedAt);
+    }
+
+    public Claim partedBy(long position) {
+        return new Claim(
+                HoldReason.SHARED, mark, flags & ~LinkFlags.PROVISIONAL, 0, 0, pageOfOlder, pageOfYounger, position);
+    }
+
+    /** For a held pair, the position that ended its link, or 0 if it has always been held. */
+    public long linkedUntil() {
+        return Math.max(cutAt, partedAt);
     }
 
     public Claim filedIn(long ofOlder, long ofYounger) {
-        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger);
+        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger, partedAt);
     }
 
     private EmailTrust trust() {
@@ -157,7 +171,7 @@ public record Claim(
                 | (former.reason() == HoldReason.BLOCKED ? DEFERRED : 0)
                 | (former.partedAPerson() ? PARTED_A_PERSON : 0);
         return new Claim(
-                former.reason(), former.mark(), flags, former.block(), 0, Partners.NOT_FILED, Partners.NOT_FILED);
+                former.reason(), former.mark(), flags, former.block(), 0, Partners.NOT_FILED, Partners.NOT_FILED, 0);
     }
 
     private static long next(ByteReader in) {

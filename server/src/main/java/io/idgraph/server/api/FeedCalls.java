@@ -220,6 +220,9 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                 if (saved.notes() != null && (event.op().sees() || event.op() == Op.RETRY)) {
                     writePairs(json, event, saved.notes());
                 }
+                if (saved.notes() != null) {
+                    writeLinkedUntil(json, event, saved.notes());
+                }
             }
         }
         Origin origin = entry.origin();
@@ -232,12 +235,33 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
     }
 
     private static void writePairs(JsonGenerator json, Event event, List<Effects.Note> notes) throws IOException {
-        writePairs(json, "linked", event, notes, kind -> kind != Effects.Kind.HELD);
+        writePairs(json, "linked", event, notes, Effects.Kind::links);
         writePairs(json, "held", event, notes, Effects.Kind.HELD::equals);
         if (notes.stream().anyMatch(note -> note.kind().wasHeld())) {
             writePairs(json, "were_held", event, notes, Effects.Kind::wasHeld);
             writePairs(json, "were_cut", event, notes, Effects.Kind.LINKED_AFTER_CUT::equals);
         }
+        if (notes.stream().anyMatch(note -> note.kind() == Effects.Kind.WITHIN)) {
+            writePairs(json, "within", event, notes, Effects.Kind.WITHIN::equals);
+        }
+    }
+
+    private static void writeLinkedUntil(JsonGenerator json, Event event, List<Effects.Note> notes) throws IOException {
+        List<Effects.Note> ended = notes.stream()
+                .filter(note -> note.kind() == Effects.Kind.LINKED_UNTIL)
+                .toList();
+        if (ended.isEmpty()) {
+            return;
+        }
+        json.writeArrayFieldStart("linked_until");
+        for (Effects.Note note : ended) {
+            json.writeStartObject();
+            json.writeFieldName("pair");
+            writePair(json, event, note);
+            json.writeNumberField("position", note.until());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
     }
 
     private static void writePairs(
@@ -246,15 +270,19 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
         json.writeArrayFieldStart(field);
         for (Effects.Note note : notes) {
             if (isListed.test(note.kind())) {
-                String[] ends = Stream.of(note.first(), note.second())
-                        .map(event.identifiers()::get)
-                        .sorted(Identifier.STRONGEST_FIRST)
-                        .map(Identifier::toString)
-                        .toArray(String[]::new);
-                json.writeArray(ends, 0, ends.length);
+                writePair(json, event, note);
             }
         }
         json.writeEndArray();
+    }
+
+    private static void writePair(JsonGenerator json, Event event, Effects.Note note) throws IOException {
+        String[] ends = Stream.of(note.first(), note.second())
+                .map(event.identifiers()::get)
+                .sorted(Identifier.STRONGEST_FIRST)
+                .map(Identifier::toString)
+                .toArray(String[]::new);
+        json.writeArray(ends, 0, ends.length);
     }
 
     private static void write(JsonGenerator json, Change change) throws IOException {

@@ -23,13 +23,14 @@ final class NativeFormat implements EventFormat {
 
     /** The others are the system's own. */
     private static final Op[] OPS = {
-        Op.LINK, Op.UNLINK, Op.RELEASE, Op.RETRY, Op.BLOCK, Op.UNBLOCK, Op.ERASE, Op.UNSUPPRESS
+        Op.LINK, Op.UNLINK, Op.RELEASE, Op.RETRY, Op.BLOCK, Op.UNBLOCK, Op.ERASE, Op.UNSUPPRESS, Op.HOLD
     };
 
     private static final byte[][] OP_NAMES =
             Arrays.stream(OPS).map(op -> op.text().getBytes(US_ASCII)).toArray(byte[][]::new);
 
     private final boolean linksOnly;
+    private final boolean takesHolds;
     private @Nullable Op op;
     private long ts;
     private boolean isUnsure;
@@ -42,6 +43,7 @@ final class NativeFormat implements EventFormat {
     NativeFormat(boolean linksOnly, int level) {
         erasure = new ErasureOptions(level);
         this.linksOnly = linksOnly;
+        takesHolds = level >= Levels.SECOND;
     }
 
     @Override
@@ -99,7 +101,7 @@ final class NativeFormat implements EventFormat {
             events.refuse(RefusalReason.OTHER_TENANT);
         } else if (hasEnvelope && !hasIdentifiers) {
             events.refuse(RefusalReason.IN_ENVELOPE);
-        } else if (op == null || isMisspelt) {
+        } else if (op == null || isMisspelt || (op == Op.HOLD && !takesHolds)) {
             events.refuse(RefusalReason.UNKNOWN_OP);
         } else if (linksOnly && op != Op.LINK) {
             events.refuse(RefusalReason.FORBIDDEN_OP);

@@ -8,7 +8,8 @@ public enum RefusalReason {
     NOT_AN_OBJECT("an event is a JSON object"),
     BATCH_AS_EVENT("this is a whole batch; send each element of its \"batch\" as an event, or post it to /v1/batch"),
     UNKNOWN_TENANT("the event's tenant is missing, does not exist, or is not this key's"),
-    UNKNOWN_OP("op is one of link, unlink, release, retry, block, unblock, erase and unsuppress"),
+    UNKNOWN_OP(
+            "op is one of link, unlink, release, retry, block, unblock, erase, unsuppress and, once an upgrade from 0.5.0 is finalized, hold"),
     FORBIDDEN_OP("a write key may only send links"),
     MISSING_ID("every op but link needs an id"),
     INVALID_ID("an id is valid Unicode text of at most 512 bytes"),

@@ -109,17 +109,22 @@ final class Claims {
     }
 
     /** Returns the pair if it was linked. The caller disconnects it. */
-    Stream<Claim> retract(Pair keys, long ts) {
+    Stream<Claim> retract(Pair keys, long ts, boolean reverts) {
         Retraction last = retractionOf(keys);
         Claim claim = find(keys);
         long mark = Math.max(ts, claim == null ? last.mark() : claim.mark);
         long date = Math.max(last.date(), ts < FIRST_DATE ? mark : ts);
-        retractions.put(keys, new Retraction(mark, date, last.counted() || claim != null));
+        retractions.put(keys, new Retraction(mark, date, claim == null ? last.counted() : !reverts));
         if (claim == null) {
             return Stream.empty();
         }
         delete(claim);
-        claim.ends().forEach(end -> end.retracted++);
+        if (reverts) {
+            claim.first.uncountPartner(claim.second);
+            claim.second.uncountPartner(claim.first);
+        } else {
+            claim.ends().forEach(end -> end.retracted++);
+        }
         return Stream.of(claim).filter(Claim::isLinked);
     }
 

@@ -15,6 +15,9 @@ final class Member {
 
     private static final int BROWSERS = 3;
 
+    /** A revert takes nothing off so many partners of one kind. */
+    private static final int COUNTLESS = 31;
+
     /** The same text for each of its spellings. */
     final String key;
 
@@ -82,6 +85,10 @@ final class Member {
 
     void countPartner(Member partner) {
         everPaired.merge(partner.kind, 1, Integer::sum);
+    }
+
+    void uncountPartner(Member partner) {
+        everPaired.computeIfPresent(partner.kind, (_, count) -> count == 0 || count >= COUNTLESS ? count : count - 1);
     }
 
     List<Claim> links() {

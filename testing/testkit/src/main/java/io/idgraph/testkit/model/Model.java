@@ -218,7 +218,8 @@ public final class Model {
         return switch (event.op()) {
             case LINK, RELEASE -> claimWhatCounts(event);
             case RETRY -> claim(event, Event.pairsOf(keys));
-            case UNLINK -> unlink(Event.pairsOf(keys), event.ts());
+            case UNLINK -> unlink(Event.pairsOf(keys), event);
+            case HOLD -> hold(Event.pairsOf(keys));
             case BLOCK -> block(event);
             case UNBLOCK -> unblock(event);
             case PART -> part(event);
@@ -354,9 +355,21 @@ public final class Model {
         return member;
     }
 
-    private Outcome unlink(List<Pair> pairs, long ts) {
-        List<Claim> links =
-                pairs.stream().flatMap(pair -> claims.retract(pair, ts)).toList();
+    private Outcome hold(List<Pair> pairs) {
+        List<Claim> links = pairs.stream()
+                .map(claims::find)
+                .filter(claim -> claim != null && claim.isLinked())
+                .toList();
+        links.forEach(link -> claims.hold(link, HoldReason.SHARED));
+        repair.noteSplit(profiles.disconnect(links), position);
+        return Outcome.of(Status.APPLIED);
+    }
+
+    private Outcome unlink(List<Pair> pairs, Event event) {
+        boolean reverts = String.valueOf(event.id()).matches("revert-[0-9]+");
+        List<Claim> links = pairs.stream()
+                .flatMap(pair -> claims.retract(pair, event.ts(), reverts))
+                .toList();
         repair.noteSplit(profiles.disconnect(links), position);
         return new Outcome(Status.APPLIED, Map.of(), pairs.stream().anyMatch(this::inOneProfile));
     }

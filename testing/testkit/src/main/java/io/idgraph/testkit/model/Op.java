@@ -17,5 +17,7 @@ public enum Op {
     /** Only the system sends it. It changes no answer. */
     CONCEAL,
     /** Only the system sends it. It drops a held pair. */
-    DETACH
+    DETACH,
+    /** Holds linked pairs until they are tried again. */
+    HOLD
 }

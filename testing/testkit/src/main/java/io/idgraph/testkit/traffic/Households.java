@@ -123,7 +123,8 @@ public final class Households {
             Op op = pick(List.of(Op.UNLINK, Op.UNLINK, Op.RETRY, Op.RETRY, Op.RELEASE));
             List<String> named = pick(links).identifiers();
             boolean isOne = named.size() < 2 || named.contains(Identifiers.hashed(named.getFirst()));
-            return event(op, random.nextInt(4) == 0 || isOne ? anyOf(2) : named);
+            Event decision = event(op, random.nextInt(4) == 0 || isOne ? anyOf(2) : named);
+            return op == Op.UNLINK ? sometimesOfARevert(decision) : decision;
         }
         return dice < 199 ? event(Op.PART, anyOf(random.nextInt(1, 3))) : crowd();
     }
@@ -175,6 +176,14 @@ public final class Households {
 
     private Event event(Op op, List<String> identifiers) {
         return new Event(op, "e" + sent.size(), anyTs(), identifiers);
+    }
+
+    private Event sometimesOfARevert(Event unlink) {
+        return switch (sent.size() % 6) {
+            case 0 -> new Event(Op.HOLD, unlink.id(), unlink.ts(), unlink.identifiers());
+            case 1 -> new Event(Op.UNLINK, "revert-" + sent.size(), unlink.ts(), unlink.identifiers());
+            default -> unlink;
+        };
     }
 
     private long anyTs() {
