@@ -31,6 +31,7 @@ public final class EventJson {
             "\"unlink\"",
             "\"release\"",
             "\"retry\"",
+            "\"hold\"",
             "\"block\"",
             "\"unblock\"",
             "\"erase\"",

@@ -17,8 +17,13 @@ record RangeReader(Revert.EffectiveLog log, long keptFrom, long end) {
     private static final long DISORDER_MILLIS = Duration.ofMinutes(15).toMillis();
 
     void read(LogRange range, Consumer<LogEntry> taker) {
+        read(range, taker, passed -> {});
+    }
+
+    /** Times are a little out of order, so other entries can lie among a range's. */
+    void read(LogRange range, Consumer<LogEntry> taker, Consumer<LogEntry> ofOthers) {
         if (range.byTime()) {
-            readTimes(range.from(), range.to(), taker);
+            readTimes(range.from(), range.to(), taker, ofOthers);
         } else if (Math.max(1, range.from()) < keptFrom) {
             throw notKept("");
         } else {
@@ -29,7 +34,7 @@ record RangeReader(Revert.EffectiveLog log, long keptFrom, long end) {
     }
 
     /** The cluster's own entries count with the last entry before them that has a time. */
-    private void readTimes(long from, long to, Consumer<LogEntry> taker) {
+    private void readTimes(long from, long to, Consumer<LogEntry> taker, Consumer<LogEntry> ofOthers) {
         long start = positionBefore(from - DISORDER_MILLIS);
         boolean isWhole = keptFrom == 1 || start >= keptFrom;
         long time = Long.MIN_VALUE;
@@ -42,6 +47,8 @@ record RangeReader(Revert.EffectiveLog log, long keptFrom, long end) {
             }
             if (from <= time && time <= to) {
                 taker.accept(entry);
+            } else {
+                ofOthers.accept(entry);
             }
         }
         if (!isWhole) {
@@ -78,7 +85,7 @@ record RangeReader(Revert.EffectiveLog log, long keptFrom, long end) {
         }
     }
 
-    private Stream<LogEntry> after(long position) {
+    Stream<LogEntry> after(long position) {
         return Stream.iterate(
                         log.page(position, PAGE),
                         page -> !page.isEmpty(),

@@ -1,63 +1,108 @@
 package io.idgraph.client;
 
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /** The unlinks that undo a range of a tenant's log. Planning them reads the log and changes nothing. */
 public final class Revert {
-    private final LogRange range;
+    private static final String ID = "revert-";
 
-    // Each pair with the position that held or linked it.
-    private final Map<List<String>, Long> held = new LinkedHashMap<>();
-    private final Map<List<String>, Long> linked = new LinkedHashMap<>();
+    /** It has the cluster take an unlink's pair off the counts that make a hub. */
+    private static final String ID_OF_NEW = ID + "new-";
 
-    private final Set<List<String>> spared = new HashSet<>();
-    private final Set<String> blocked = new LinkedHashSet<>();
-    private final Set<String> parted = new HashSet<>();
-    private long entries;
+    static final String ID_OF_WELD = ID + "weld-";
+
+    private static final Pattern ANY_ID = Pattern.compile("(" + ID + "|" + ID_OF_NEW + "|" + ID_OF_WELD + ")[0-9]+");
+
+    /** A pair to retract, with the positions at which the range first and last held or linked it. */
+    record Wrong(List<String> pair, long since, long position, boolean isLinked, boolean isNew) {
+        Event unlink() {
+            return new Event("unlink", (isNew ? ID_OF_NEW : ID) + position, null, pair);
+        }
+
+        /** Release 0.5.0 had one form of ID, and a second run must send what the first did. */
+        Wrong afterUnlink(LogEntry entry) {
+            return (ID + position).equals(entry.id()) ? new Wrong(pair, since, position, isLinked, false) : this;
+        }
+    }
 
     /** As {@link Tenant#effectiveLog}. */
     public interface EffectiveLog {
         List<LogEntry> page(long after, int limit);
     }
 
-    private Revert(LogRange range) {
+    private final LogRange range;
+    private final PairNames names;
+    private final EarlierLinks earlierLinks;
+
+    // All by the pair's name.
+    private final Map<List<String>, Wrong> wrong = new LinkedHashMap<>();
+    private final Set<List<String>> linkedByOthers = new HashSet<>();
+    /** Linked when the range began, and taken apart in it. */
+    private final Set<List<String>> older = new HashSet<>();
+    /** Unlinked in the range by an entry that does not say whether they were linked. */
+    private final Set<List<String>> unlinkedBlindly = new HashSet<>();
+
+    private final Map<List<String>, Event> restorations = new LinkedHashMap<>();
+    private final Set<List<String>> spared = new HashSet<>();
+
+    private final Set<List<String>> doubts = new LinkedHashSet<>();
+    private final Set<String> blocked = new LinkedHashSet<>();
+    private final Map<String, String> stillBlocked = new LinkedHashMap<>();
+    private long first;
+    private long last;
+    private long readThrough;
+    private long entries;
+
+    private Revert(LogRange range, PairNames names) {
         this.range = range;
+        this.names = names;
+        earlierLinks = new EarlierLinks(names);
     }
 
     /** {@link Tenant#planRevert} for a log from elsewhere, which is whole between the two positions. */
     public static Revert plan(LogRange range, EffectiveLog log, long keptFrom, long end) {
-        var revert = new Revert(range);
-        new RangeReader(log, keptFrom, end).read(range, revert::take);
+        return plan(range, log, keptFrom, end, false);
+    }
+
+    /** @param hashedEmails that field of the tenant's policy */
+    public static Revert plan(LogRange range, EffectiveLog log, long keptFrom, long end, boolean hashedEmails) {
+        var revert = new Revert(range, new PairNames(hashedEmails));
+        var reader = new RangeReader(log, keptFrom, end);
+        reader.read(range, entry -> revert.take(entry, true), entry -> revert.take(entry, false));
+        if (revert.entries > 0) {
+            reader.after(revert.readThrough).forEach(entry -> revert.take(entry, false));
+        }
+        revert.addLaterBlocks();
         return revert;
     }
 
     /** Held pairs come first, since a split has them tried again. Sending one twice changes nothing. */
     public List<Event> unlinks() {
-        var newestFirst = new ArrayList<>(linked.entrySet());
-        Collections.reverse(newestFirst);
-        return Stream.concat(held.entrySet().stream(), newestFirst.stream())
-                .map(pair ->
-                        Event.unlink("revert-" + pair.getValue(), pair.getKey().toArray(String[]::new)))
+        return wrong.values().stream()
+                .sorted(Comparator.comparing(Wrong::isLinked).thenComparingLong(each -> -each.position()))
+                .map(Wrong::unlink)
                 .toList();
     }
 
     public int heldPairs() {
-        return held.size();
+        return wrong.size() - linkedPairs();
     }
 
     public int linkedPairs() {
-        return linked.size();
+        return (int) wrong.values().stream().filter(Wrong::isLinked).count();
     }
 
-    /** How many pairs stay, because the range only linked again what a block or a repair had taken apart. */
+    /** How many pairs are not retracted, because the range only linked again what had been taken apart. */
     public int sparedPairs() {
         return spared.size();
     }
@@ -67,38 +112,159 @@ public final class Revert {
         return entries;
     }
 
-    /** The identifiers that anybody blocked in the range. Unlinks leave a block in force. */
+    /** The identifiers that anybody blocked in the range, and its pairs' ends that are blocked since. Unlinks lift no block. */
     public Set<String> blocked() {
         return Collections.unmodifiableSet(blocked);
     }
 
-    private void take(LogEntry entry) {
-        if (entry.op().equals("block")) {
-            blocked.addAll(entry.identifiers());
-        } else if (entry.op().equals("part")) {
-            parted.addAll(entry.identifiers());
-        }
-        if (range.keyId() != null && !range.keyId().equals(entry.keyId())) {
+    /** The pairs of which entries from before the fifth edition do not say whether they were linked before the range. */
+    public Set<List<String>> doubts() {
+        return Collections.unmodifiableSet(doubts);
+    }
+
+    static boolean hasSent(LogEntry entry) {
+        return entry.id() != null
+                && !entry.op().equals("link")
+                && ANY_ID.matcher(entry.id()).matches();
+    }
+
+    /** Releases of the pairs from before the range that only the revert of a later range has left apart. */
+    public List<Event> restorations() {
+        return List.copyOf(restorations.values());
+    }
+
+    Collection<Wrong> wrongPairs() {
+        return wrong.values();
+    }
+
+    boolean undoes(LogEntry entry, List<String> pair) {
+        Wrong retracted = wrong.get(names.of(pair));
+        return retracted != null && entry.position() <= retracted.position();
+    }
+
+    boolean wasLinkedBefore(List<String> name) {
+        return older.contains(name);
+    }
+
+    boolean hasBlockedEnd(List<String> name) {
+        return name.stream().anyMatch(stillBlocked::containsKey);
+    }
+
+    PairNames names() {
+        return names;
+    }
+
+    long firstPosition() {
+        return first;
+    }
+
+    private void take(LogEntry entry, boolean isInRange) {
+        readThrough = entry.position();
+        if (isInRange) {
+            first = first == 0 ? entry.position() : first;
+            last = entry.position();
+        } else if (first == 0) {
             return;
         }
-        entries++;
-        for (List<String> pair : entry.held()) {
-            linked.remove(pair);
-            held.put(pair, entry.position());
+        boolean isOfKey = range.keyId() == null || range.keyId().equals(entry.keyId());
+        boolean isReverted = isInRange && isOfKey;
+        entries += isReverted ? 1 : 0;
+        earlierLinks.follow(entry);
+        switch (entry.op()) {
+            case "block" -> takeBlock(entry, isInRange);
+            case "unblock" -> names.of(entry.identifiers()).forEach(stillBlocked::remove);
+            case "unlink", "hold" -> takeCut(entry, isReverted);
+            default -> entry.linked().forEach(pair -> takeLink(entry, pair, isInRange, isOfKey));
         }
-        for (List<String> pair : entry.linked()) {
-            boolean isOwn = held.remove(pair) != null || linked.containsKey(pair);
-            if (isOwn || !mayRestore(entry, pair)) {
-                linked.put(pair, entry.position());
-            } else {
-                spared.add(pair);
+        for (List<String> pair : isReverted ? entry.held() : List.<List<String>>of()) {
+            if (!wasLinked(names.of(pair))) {
+                retract(entry, pair, false);
             }
         }
     }
 
-    /** The log does not say which of an identifier's pairs a part has held. */
-    private boolean mayRestore(LogEntry entry, List<String> pair) {
-        return entry.wereCut().contains(pair)
-                || (entry.wereHeld().contains(pair) && pair.stream().anyMatch(parted::contains));
+    private void takeBlock(LogEntry entry, boolean isInRange) {
+        if (isInRange) {
+            blocked.addAll(entry.identifiers());
+        }
+        entry.identifiers().forEach(each -> stillBlocked.put(names.of(each), each));
+    }
+
+    private void takeLink(LogEntry entry, List<String> pair, boolean isInRange, boolean isOfKey) {
+        List<String> name = names.of(pair);
+        long until = earlierLinks.endOf(entry, pair);
+        noteEndOfLink(name, until);
+        restorations.remove(name);
+        if (!isInRange || !isOfKey) {
+            if (older.contains(name) ? !isOfKey && entry.keyId() != null : isInRange) {
+                linkedByOthers.add(name);
+            }
+            return;
+        }
+        // A cut pair returns without anybody's help. If it needed a wrong merge to, it is a weld.
+        boolean returns = entry.wereCut().contains(pair) && !entry.op().equals("release");
+        if (wrong.containsKey(name) || !(wasLinked(name) || returns || until == EarlierLinks.UNKNOWN)) {
+            retract(entry, pair, true);
+            return;
+        }
+        spared.add(name);
+        if (until == EarlierLinks.UNKNOWN) {
+            doubts.add(pair);
+        }
+    }
+
+    private void takeCut(LogEntry entry, boolean isReverted) {
+        if (hasSent(entry)) {
+            wrong.computeIfPresent(names.of(entry.identifiers()), (name, each) -> each.afterUnlink(entry));
+            for (LogEntry.LinkedUntil cut : entry.linkedUntil()) {
+                List<String> name = names.of(cut.pair());
+                if (cut.position() == entry.position() && older.contains(name) && !linkedByOthers.contains(name)) {
+                    long ts = Objects.requireNonNull(entry.ts());
+                    restorations.put(name, new Event("release", ID + entry.position(), ts, cut.pair()));
+                }
+            }
+        } else if (!isReverted) {
+            for (List<String> name : names.ofAllPairs(entry)) {
+                older.remove(name);
+                linkedByOthers.remove(name);
+                restorations.remove(name);
+            }
+        } else if (entry.linkedUntil().isEmpty()) {
+            unlinkedBlindly.addAll(names.ofAllPairs(entry));
+        } else {
+            entry.linkedUntil().forEach(cut -> noteEndOfLink(names.of(cut.pair()), cut.position()));
+        }
+    }
+
+    private void noteEndOfLink(List<String> name, long position) {
+        if (first <= position && position <= last && !wrong.containsKey(name) && !linkedByOthers.contains(name)) {
+            older.add(name);
+        }
+    }
+
+    private boolean wasLinked(List<String> name) {
+        return !wrong.containsKey(name) && (older.contains(name) || linkedByOthers.contains(name));
+    }
+
+    private void retract(LogEntry entry, List<String> pair, boolean isLinked) {
+        List<String> name = names.of(pair);
+        Wrong before = wrong.get(name);
+        if (before == null && unlinkedBlindly.contains(name)) {
+            doubts.add(pair);
+        }
+        long since = before == null ? entry.position() : before.since();
+        boolean isNew = before == null ? !entry.wereHeld().contains(pair) : before.isNew();
+        wrong.put(name, new Wrong(pair, since, entry.position(), isLinked, isNew));
+    }
+
+    /** Repair blocks a hub only after the entries that made it one. */
+    private void addLaterBlocks() {
+        if (!stillBlocked.isEmpty()) {
+            wrong.keySet().stream()
+                    .flatMap(List::stream)
+                    .map(stillBlocked::get)
+                    .filter(Objects::nonNull)
+                    .forEach(blocked::add);
+        }
     }
 }

@@ -127,7 +127,7 @@ public final class Routes {
         return value.length() == SHA256_HEX_DIGITS && value.chars().allMatch(HexFormat::isHexDigit);
     }
 
-    private static MessageDigest sha256() {
+    static MessageDigest sha256() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

@@ -3,7 +3,6 @@ package io.idgraph.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +20,12 @@ public final class Tenant {
 
     static final String NAME_RULE = "a tenant's name matches " + NAME;
 
-    /** A request of this many stays within its limits, however long the identifiers are. */
-    private static final int UNLINKS_PER_REQUEST = 1_000;
-
     record Wanted(
             List<String> identifiers,
             boolean members,
             @Nullable Long atLeast) {}
 
-    private record Resolved(long asOf, List<@Nullable Profile> profiles) {}
+    record Resolved(long asOf, List<@Nullable Profile> profiles) {}
 
     private record LogPage(List<LogEntry> events) {}
 
@@ -230,18 +226,24 @@ public final class Tenant {
 
     /** Finds the pairs that a range of the log newly held or linked. A range that is no longer kept whole is a 410. */
     public Revert planRevert(LogRange range) {
-        TenantInfo info = info();
-        return Revert.plan(range, this::effectiveLog, info.effectiveFrom(), info.position());
+        JsonNode shown = call(Request.get());
+        TenantInfo info = Json.read(shown, TenantInfo.class);
+        return Revert.plan(
+                range,
+                this::effectiveLog,
+                info.effectiveFrom(),
+                info.position(),
+                shown.path("hashed_emails").asBoolean());
     }
 
-    /** Sends the plan's unlinks, and gives a result for each. It is safe to repeat. */
+    /** As {@link #carryOut}, with a result for each of the plan's unlinks. */
     public List<Result> revert(Revert plan) {
-        List<Event> unlinks = plan.unlinks();
-        List<Result> results = new ArrayList<>(unlinks.size());
-        for (int from = 0; from < unlinks.size(); from += UNLINKS_PER_REQUEST) {
-            results.addAll(send(unlinks.subList(from, Math.min(unlinks.size(), from + UNLINKS_PER_REQUEST))));
-        }
-        return results;
+        return carryOut(plan).results();
+    }
+
+    /** Sends the plan's events, and has the pairs judged anew that linked only inside a wrong merge. It is safe to repeat. */
+    public Reversal carryOut(Revert plan) {
+        return Reversal.carryOut(plan, new RevertedTenant(this));
     }
 
     /** Streams every profile at one position, from which {@link #changes} can carry on. Close it after use. */

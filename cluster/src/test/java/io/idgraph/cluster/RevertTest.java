@@ -18,7 +18,6 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.result.Effects.Kind;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
@@ -31,7 +30,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,26 +203,7 @@ class RevertTest {
     }
 
     private io.idgraph.client.LogEntry asClientSees(LogEntry.OfEvent entry) {
-        Origin origin = entry.origin();
-        assertThat(origin).isEqualTo(sent.get(entry.position()));
-        Event event = entry.event();
-        List<String> ends =
-                event.identifiers().stream().map(Identifier::toString).toList();
-        Function<Predicate<Kind>, List<List<String>>> pairs = isListed -> entry.notes().stream()
-                .filter(note -> isListed.test(note.kind()))
-                .map(note -> List.of(ends.get(note.first()), ends.get(note.second())))
-                .toList();
-        return new io.idgraph.client.LogEntry(
-                entry.position(),
-                event.op().text(),
-                event.id(),
-                event.ts(),
-                ends,
-                origin == null ? null : origin.receivedAt(),
-                origin == null ? null : origin.keyId(),
-                pairs.apply(kind -> kind != Kind.HELD),
-                pairs.apply(Kind.HELD::equals),
-                pairs.apply(Kind::wasHeld),
-                pairs.apply(Kind.LINKED_AFTER_CUT::equals));
+        assertThat(entry.origin()).isEqualTo(sent.get(entry.position()));
+        return RevertedGraph.asClientSees(entry);
     }
 }

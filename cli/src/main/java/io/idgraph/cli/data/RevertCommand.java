@@ -1,18 +1,21 @@
 package io.idgraph.cli.data;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
-import io.idgraph.client.Event;
+import io.idgraph.client.EventJson;
 import io.idgraph.client.LogRange;
 import io.idgraph.client.Result;
+import io.idgraph.client.Reversal;
 import io.idgraph.client.Revert;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,38 +51,61 @@ public final class RevertCommand extends TenantScoped {
             return Exit.FAILED;
         }
         if (revert.sparedPairs() > 0) {
-            terminal.remark(revert.sparedPairs()
-                    + " pairs stay, which were linked again after a block or a repair had taken them apart.");
+            terminal.remark(revert.sparedPairs() + " pairs are not retracted, since the range only linked them again.");
+        }
+        if (!revert.blocked().isEmpty()) {
+            terminal.remark(
+                    "Blocks are not reverted. If you lift one, run this command again. These came with the range: "
+                            + some(revert.blocked()));
         }
         String pairs = revert.heldPairs() + " held and " + revert.linkedPairs() + " linked pairs";
-        if (!revert.blocked().isEmpty()) {
-            terminal.remark("Blocks are not reverted. These were made in the range: "
-                    + String.join(
-                            " ",
-                            revert.blocked().stream().limit(BLOCKS_NAMED_MAX).toList())
-                    + (revert.blocked().size() > BLOCKS_NAMED_MAX ? " and more" : ""));
+        return dryRun ? print(revert, pairs) : report(tenant.carryOut(revert), pairs);
+    }
+
+    private int print(Revert revert, String pairs) {
+        Stream.concat(revert.unlinks().stream(), revert.restorations().stream())
+                .forEach(event -> terminal.out().println(new String(EventJson.of(event), StandardCharsets.UTF_8)));
+        nameDoubts(revert.doubts());
+        terminal.remark("Would retract " + pairs + ".");
+        return Exit.OK;
+    }
+
+    private int report(Reversal done, String pairs) {
+        if (done.restoredPairs() > 0) {
+            terminal.remark(
+                    done.restoredPairs() + " pairs from before the range are back, which another revert had taken.");
         }
-        if (dryRun) {
-            var json = new ObjectMapper();
-            for (Event unlink : revert.unlinks()) {
-                terminal.out()
-                        .println(json.createObjectNode()
-                                .put("op", unlink.op())
-                                .put("id", unlink.id())
-                                .putPOJO("identifiers", unlink.identifiers()));
-            }
-            terminal.remark("Would retract " + pairs + ".");
-            return Exit.OK;
+        if (done.rejudgedPairs() > 0) {
+            terminal.remark(
+                    done.rejudgedPairs() + " pairs had linked inside the reverted merges, and were judged anew.");
         }
-        List<Result> results = tenant.revert(revert);
-        long refused = count(results, Result.Status.REFUSED);
-        long earlier = count(results, Result.Status.DUPLICATE);
+        if (done.stillConnected() > 0) {
+            terminal.remark(
+                    "Other links keep the ends of " + done.stillConnected() + " retracted pairs in one profile.");
+        }
+        nameDoubts(done.doubts());
+        long refused = count(done.results(), Result.Status.REFUSED);
+        long earlier = count(done.results(), Result.Status.DUPLICATE);
         if (refused > 0) {
             terminal.remark("Of " + pairs + ", " + refused + " could not be retracted. See idgraph refusals.");
             return Exit.FAILED;
         }
         terminal.say("Retracted " + pairs + (earlier > 0 ? ", " + earlier + " of them in an earlier run." : "."));
+        if (!done.isComplete()) {
+            terminal.remark("Some wrong merges may remain. See idgraph refusals, and run this command again.");
+            return Exit.FAILED;
+        }
         return Exit.OK;
+    }
+
+    private void nameDoubts(Collection<List<String>> doubts) {
+        doubts.forEach(pair -> terminal.remark(
+                "Check this pair, which may not end as it was before the range: " + String.join(" ", pair)));
+    }
+
+    private static String some(Collection<String> blocked) {
+        return String.join(" ", blocked.stream().limit(BLOCKS_NAMED_MAX).toList())
+                + (blocked.size() > BLOCKS_NAMED_MAX ? " and more" : "");
     }
 
     private LogRange range() {

@@ -34,7 +34,9 @@ public final class Effects {
         /** From the fifth edition, beside one of the last three: its ends were in one profile already. */
         WITHIN,
         /** From the fifth edition, for a pair that was held until now, and for each of an unlink or a hold. */
-        LINKED_UNTIL;
+        LINKED_UNTIL,
+        /** From the fifth edition, beside one that links: it introduced a login and an email. */
+        INTRODUCES;
 
         public boolean links() {
             return this == LINKED || wasHeld();

@@ -28,8 +28,8 @@ import java.util.regex.Pattern;
  * {@link Steps}.
  */
 final class Cutter {
-    /** A revert names each unlink after the position that it undoes. */
-    private static final Pattern ID_OF_REVERT = Pattern.compile("revert-[0-9]+");
+    /** Of an unlink that undoes the entry which made its pair stand. */
+    private static final Pattern ID_OF_REVERT = Pattern.compile("revert-new-[0-9]+");
 
     private final Home home;
     private final Workspace workspace;
@@ -64,7 +64,10 @@ final class Cutter {
 
     void hold() {
         forEachPair((a, b) -> {
-            if (a.edgeTo(b) != Edges.ABSENT) {
+            Claim claim = claims.of(a, b);
+            if (claim != null && claim.is(Claim.CUT)) {
+                claims.hold(a, b, claim, claim.uncut());
+            } else if (claim != null && !claim.isHeld()) {
                 holdAsShared(a, b);
             }
         });
@@ -108,11 +111,12 @@ final class Cutter {
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
-    /** A pair that is reverted ends as one that was retracted before it ever stood, so it makes nobody a hub. */
-    private void retract(End a, End b, long ts, boolean reverts) {
+    /** A revert of a pair's first claim leaves it as if it had never stood, so it makes nobody a hub. */
+    private void retract(End a, End b, long ts, boolean isOfRevert) {
         Claim claim = claims.of(a, b);
         PairRecord past = claims.retraction(a, b, claim);
         long mark = Math.max(ts, claim == null ? past.mark() : claim.mark());
+        boolean reverts = isOfRevert && past.state() != PairState.FORMER;
         PairState state = claim == null ? past.state() : reverts ? PairState.NONE : PairState.FORMER;
         PairRecord retraction = PairRecord.retracted(state, mark, false);
         if (claim != null && reverts) {

@@ -129,6 +129,8 @@ final class Linker {
                 && home.edition().isAtLeast(Edition.FIFTH)) {
             if (!wasApart) {
                 effects.note(Effects.Kind.WITHIN, a.place, b.place);
+            } else if (after.is(LinkFlags.PROVISIONAL)) {
+                effects.note(Effects.Kind.INTRODUCES, a.place, b.place);
             }
             if (before != null) {
                 effects.noteLinkedUntil(a.place, b.place, before.linkedUntil());

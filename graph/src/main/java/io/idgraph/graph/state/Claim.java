@@ -144,6 +144,12 @@ public record Claim(
                 HoldReason.SHARED, mark, flags & ~LinkFlags.PROVISIONAL, 0, 0, pageOfOlder, pageOfYounger, position);
     }
 
+    /** This cut pair as if it had come during its block, so that an unblock has it judged. */
+    public Claim uncut() {
+        int newFlags = (flags | DEFERRED) & ~(CUT | LinkFlags.PROVISIONAL);
+        return new Claim(reason, mark, newFlags, block, 0, pageOfOlder, pageOfYounger, cutAt);
+    }
+
     /** For a held pair, the position that ended its link, or 0 if it has always been held. */
     public long linkedUntil() {
         return Math.max(cutAt, partedAt);

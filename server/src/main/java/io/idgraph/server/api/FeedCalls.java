@@ -244,6 +244,9 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
         if (notes.stream().anyMatch(note -> note.kind() == Effects.Kind.WITHIN)) {
             writePairs(json, "within", event, notes, Effects.Kind.WITHIN::equals);
         }
+        if (notes.stream().anyMatch(note -> note.kind() == Effects.Kind.INTRODUCES)) {
+            writePairs(json, "introductions", event, notes, Effects.Kind.INTRODUCES::equals);
+        }
     }
 
     private static void writeLinkedUntil(JsonGenerator json, Event event, List<Effects.Note> notes) throws IOException {

@@ -2,6 +2,7 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
 import java.util.Arrays;

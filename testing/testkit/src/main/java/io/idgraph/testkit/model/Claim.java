@@ -43,6 +43,12 @@ final class Claim {
         return Pair.of(first.name, second.name);
     }
 
+    void uncut() {
+        cut = false;
+        intact = false;
+        provisional = false;
+    }
+
     boolean isLinked() {
         return linked;
     }

@@ -114,12 +114,12 @@ final class Claims {
         Claim claim = find(keys);
         long mark = Math.max(ts, claim == null ? last.mark() : claim.mark);
         long date = Math.max(last.date(), ts < FIRST_DATE ? mark : ts);
-        retractions.put(keys, new Retraction(mark, date, claim == null ? last.counted() : !reverts));
+        retractions.put(keys, new Retraction(mark, date, last.counted() || (claim != null && !reverts)));
         if (claim == null) {
             return Stream.empty();
         }
         delete(claim);
-        if (reverts) {
+        if (reverts && !last.counted()) {
             claim.first.uncountPartner(claim.second);
             claim.second.uncountPartner(claim.first);
         } else {

@@ -356,6 +356,10 @@ public final class Model {
     }
 
     private Outcome hold(List<Pair> pairs) {
+        pairs.stream()
+                .map(claims::find)
+                .filter(claim -> claim != null && claim.cut)
+                .forEach(Claim::uncut);
         List<Claim> links = pairs.stream()
                 .map(claims::find)
                 .filter(claim -> claim != null && claim.isLinked())
@@ -366,7 +370,7 @@ public final class Model {
     }
 
     private Outcome unlink(List<Pair> pairs, Event event) {
-        boolean reverts = String.valueOf(event.id()).matches("revert-[0-9]+");
+        boolean reverts = String.valueOf(event.id()).matches("revert-new-[0-9]+");
         List<Claim> links = pairs.stream()
                 .flatMap(pair -> claims.retract(pair, event.ts(), reverts))
                 .toList();

@@ -181,7 +181,7 @@ public final class Households {
     private Event sometimesOfARevert(Event unlink) {
         return switch (sent.size() % 6) {
             case 0 -> new Event(Op.HOLD, unlink.id(), unlink.ts(), unlink.identifiers());
-            case 1 -> new Event(Op.UNLINK, "revert-" + sent.size(), unlink.ts(), unlink.identifiers());
+            case 1 -> new Event(Op.UNLINK, "revert-new-" + sent.size(), unlink.ts(), unlink.identifiers());
             default -> unlink;
         };
     }

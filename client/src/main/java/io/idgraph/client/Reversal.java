@@ -1,0 +1,172 @@
+package io.idgraph.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Carries out a {@link Revert}, and says what came of it. Repair and other senders go on meanwhile, so it afterwards has
+ * the {@link Welds} judged anew. Each step follows from the log and the graph, so a second run finishes an interrupted one.
+ */
+public final class Reversal {
+    /** A request of this many stays within its limits, however long the identifiers are. */
+    private static final int PER_REQUEST = 1_000;
+
+    /** Another round is needed only for what was linked during the one before. */
+    private static final int ROUNDS_MAX = 10;
+
+    private static final Set<String> PERSONAL_TYPES = Set.of("login", "email", "phone");
+
+    /** The calls that it makes to a tenant. */
+    public interface Graph extends Revert.EffectiveLog {
+        long position();
+
+        List<Result> send(List<Event> events);
+
+        List<Optional<String>> profileIds(List<String> identifiers);
+
+        /** Of the identifier's profile. There are none if it is unknown. */
+        Links links(String identifier);
+    }
+
+    public record Links(List<List<String>> pairs, boolean truncated) {}
+
+    private final Revert plan;
+    private final Graph graph;
+    private final List<Result> results;
+    private final Set<List<String>> rejudged = new LinkedHashSet<>();
+    private final Set<List<String>> doubts;
+    private boolean takesHolds = true;
+    private boolean isComplete = true;
+    private int restored;
+    private long stillConnected;
+
+    private Reversal(Revert plan, Graph graph) {
+        this.plan = plan;
+        this.graph = graph;
+        doubts = new LinkedHashSet<>(plan.doubts());
+        results = inRequests(plan.unlinks(), graph::send);
+    }
+
+    /** {@link Tenant#carryOut} for a graph from elsewhere. */
+    public static Reversal carryOut(Revert plan, Graph graph) {
+        var reversal = new Reversal(plan, graph);
+        plan.restorations().forEach(reversal::restore);
+        if (!plan.wrongPairs().isEmpty()) {
+            reversal.openWelds();
+        }
+        return reversal;
+    }
+
+    /** One for each of the plan's unlinks. */
+    public List<Result> results() {
+        return results;
+    }
+
+    /** How many pairs had linked only inside a wrong merge, and were tried again without it. */
+    public int rejudgedPairs() {
+        return rejudged.size();
+    }
+
+    /** See {@link Revert#restorations}. */
+    public int restoredPairs() {
+        return restored;
+    }
+
+    /** How many of the linked pairs that it retracted have their ends in one profile through other links. */
+    public long stillConnected() {
+        return stillConnected;
+    }
+
+    /** The pairs that may not be as they were before the range, which somebody should look at. */
+    public Set<List<String>> doubts() {
+        return Collections.unmodifiableSet(doubts);
+    }
+
+    /** False if an event after the unlinks was refused, or new welds kept coming. It should then be run again. */
+    public boolean isComplete() {
+        return isComplete;
+    }
+
+    static <T, R> List<R> inRequests(List<T> all, Function<List<T>, List<R>> call) {
+        List<R> answers = new ArrayList<>(all.size());
+        for (int from = 0; from < all.size(); from += PER_REQUEST) {
+            answers.addAll(call.apply(all.subList(from, Math.min(all.size(), from + PER_REQUEST))));
+        }
+        return answers;
+    }
+
+    /** A release overrides the rules, so none is sent if the two ends may be different people's by now. */
+    private void restore(Event release) {
+        List<String> ends = release.identifiers();
+        boolean areApart = Set.copyOf(graph.profileIds(ends)).size() > 1;
+        if (areApart && !Collections.disjoint(personalTypesBeside(ends.get(0)), personalTypesBeside(ends.get(1)))) {
+            doubts.add(ends);
+        } else if (send(List.of(release)).get(0).status() == Result.Status.APPLIED) {
+            restored++;
+        }
+    }
+
+    private Set<String> personalTypesBeside(String identifier) {
+        Links links = graph.links(identifier);
+        List<String> members = new ArrayList<>(List.of(identifier));
+        links.pairs().forEach(members::addAll);
+        return PERSONAL_TYPES.stream()
+                .filter(type -> links.truncated() || PairNames.haveType(members, type))
+                .collect(Collectors.toSet());
+    }
+
+    private void openWelds() {
+        for (int round = 0; round < ROUNDS_MAX; round++) {
+            Welds welds = Welds.find(plan, graph);
+            stillConnected = welds.stillConnected();
+            boolean hasCut = round == 0 && cut(welds.cutByBlocks());
+            hasCut = hasCut || cut(welds.found());
+            boolean hasRetried =
+                    send(welds.missingRetries()).stream().anyMatch(result -> result.status() == Result.Status.APPLIED);
+            if (!hasCut && !hasRetried) {
+                return;
+            }
+        }
+        isComplete = false;
+    }
+
+    /** Returns whether it took any apart. */
+    private boolean cut(List<Welds.Weld> welds) {
+        if (welds.isEmpty()) {
+            return false;
+        }
+        String id = Revert.ID_OF_WELD + graph.position();
+        takesHolds = takesHolds
+                && !"unknown_op"
+                        .equals(graph.send(events("hold", id, welds.subList(0, 1)))
+                                .get(0)
+                                .reason());
+        if (takesHolds) {
+            send(events("hold", id, welds));
+            send(events("retry", id, welds));
+            welds.forEach(weld -> rejudged.add(weld.pair()));
+            return true;
+        }
+        // A cluster at level 1 cannot judge a pair anew, so those go that its rules had held before.
+        welds.forEach(weld -> doubts.add(weld.pair()));
+        return !send(events(
+                        "unlink", id, welds.stream().filter(Welds.Weld::wasHeld).toList()))
+                .isEmpty();
+    }
+
+    private List<Result> send(List<Event> events) {
+        List<Result> answers = inRequests(events, graph::send);
+        isComplete &= answers.stream().allMatch(Result::isSaved);
+        return answers;
+    }
+
+    private static List<Event> events(String op, String id, List<Welds.Weld> welds) {
+        return welds.stream().map(weld -> new Event(op, id, null, weld.pair())).toList();
+    }
+}

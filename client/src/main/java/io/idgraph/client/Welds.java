@@ -1,0 +1,289 @@
+package io.idgraph.client;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Finds the welds that a revert's unlinks have left. The rules do not judge a pair whose ends share a profile. A weld is
+ * one that linked so during a wrong merge, and now holds that merge together. An introduction that needed a wrong pair
+ * is one too.
+ */
+final class Welds {
+    private static final int SUSPECTS_KEPT_MAX = 10_000;
+
+    /** @param wasHeld whether the rules had held it, and nothing else is known to join its ends */
+    record Weld(List<String> pair, long position, boolean isWithin, boolean wasHeld) {}
+
+    /** A profile that has an end of a retracted pair. */
+    private static final class Touched {
+        final String member;
+        final Set<List<String>> links = new LinkedHashSet<>();
+        final Map<List<String>, Weld> linkedSince = new LinkedHashMap<>();
+        final Set<List<String>> introductions = new HashSet<>();
+        final List<Weld> welds = new ArrayList<>();
+        long firstWrong = Long.MAX_VALUE;
+        long lastCut;
+        int wrongEnds;
+        boolean isTruncated;
+
+        Touched(String member) {
+            this.member = member;
+        }
+    }
+
+    private record Step(long position, Runnable replay) {}
+
+    private final Revert plan;
+    private final Reversal.Graph graph;
+    private final PairNames names;
+    private final Map<String, Touched> byId = new HashMap<>();
+    private final Map<String, Touched> byMember = new HashMap<>();
+    private final Set<Touched> suspected = new LinkedHashSet<>();
+    private final Map<List<String>, Weld> cutByBlocks = new LinkedHashMap<>();
+    private final Map<List<String>, Event> missingRetries = new LinkedHashMap<>();
+
+    private Welds(Revert plan, Reversal.Graph graph) {
+        this.plan = plan;
+        this.graph = graph;
+        names = plan.names();
+    }
+
+    static Welds find(Revert plan, Reversal.Graph graph) {
+        var welds = new Welds(plan, graph);
+        welds.findTouched();
+        welds.findSuspected();
+        if (!welds.suspected.isEmpty()) {
+            // In this order, so that no link is newer than the log and passes for an old one.
+            welds.suspected.forEach(welds::readLinks);
+            welds.dateLinks();
+            welds.replay();
+        }
+        return welds;
+    }
+
+    /** By profile, oldest first. One that linked after a revert last cut its profile is listed only beside an earlier one. */
+    List<Weld> found() {
+        return suspected.stream()
+                .filter(profile -> profile.welds.stream().anyMatch(weld -> weld.position() < profile.lastCut))
+                .flatMap(profile -> profile.welds.stream())
+                .toList();
+    }
+
+    /** The pairs that may be welds once an unblock brings them back unjudged. */
+    List<Weld> cutByBlocks() {
+        Set<String> touched = new HashSet<>();
+        resolve(
+                cutByBlocks.values().stream()
+                        .flatMap(cut -> cut.pair().stream())
+                        .distinct()
+                        .toList(),
+                (end, id) -> {
+                    if (byId.containsKey(id)) {
+                        touched.add(end);
+                    }
+                });
+        return cutByBlocks.values().stream()
+                .filter(cut -> cut.pair().stream().anyMatch(touched::contains))
+                .toList();
+    }
+
+    /** For the holds of a run that was interrupted. One that changed nothing is not in the log, and comes again too. */
+    List<Event> missingRetries() {
+        return List.copyOf(missingRetries.values());
+    }
+
+    long stillConnected() {
+        return plan.wrongPairs().stream()
+                .filter(Revert.Wrong::isLinked)
+                .map(wrong -> profilesOf(wrong.pair()).toList())
+                .filter(ends -> ends.size() == 2 && ends.get(0).equals(ends.get(1)))
+                .count();
+    }
+
+    private void findTouched() {
+        resolve(
+                plan.wrongPairs().stream()
+                        .flatMap(wrong -> wrong.pair().stream())
+                        .distinct()
+                        .toList(),
+                (end, id) -> byMember.put(names.of(end), byId.computeIfAbsent(id, unused -> new Touched(end))));
+        for (Revert.Wrong wrong : plan.wrongPairs()) {
+            profilesOf(wrong.pair()).forEach(profile -> {
+                profile.wrongEnds++;
+                profile.firstWrong = Math.min(profile.firstWrong, wrong.since());
+            });
+        }
+    }
+
+    /** Most touched profiles have gained no link that could be a weld, and their links need not be read. */
+    private void findSuspected() {
+        Map<String, Boolean> newlyLinked = new LinkedHashMap<>();
+        log().forEach(entry -> {
+            noteRetries(entry);
+            for (List<String> pair : entry.linked()) {
+                if (!plan.undoes(entry, pair)) {
+                    newlyLinked.merge(pair.get(0), neededOthers(entry, pair), Boolean::logicalOr);
+                    noteIfBlocked(entry, pair);
+                }
+            }
+            if (entry.op().equals("release")) {
+                names.ofAllPairs(entry).forEach(cutByBlocks::remove);
+            }
+            if (newlyLinked.size() >= SUSPECTS_KEPT_MAX) {
+                suspect(newlyLinked);
+            }
+        });
+        suspect(newlyLinked);
+    }
+
+    /** Entries of the fourth edition do not say what linked within a profile. A way through wrong pairs has two ends. */
+    private void suspect(Map<String, Boolean> newlyLinked) {
+        resolve(newlyLinked.keySet(), (end, id) -> {
+            Touched profile = byId.get(id);
+            if (profile != null && (profile.wrongEnds > 1 || newlyLinked.getOrDefault(end, false))) {
+                suspected.add(profile);
+                byMember.put(names.of(end), profile);
+            }
+        });
+        newlyLinked.clear();
+    }
+
+    private static boolean neededOthers(LogEntry entry, List<String> pair) {
+        return entry.within().contains(pair) || entry.introductions().contains(pair);
+    }
+
+    private void noteIfBlocked(LogEntry entry, List<String> pair) {
+        List<String> name = names.of(pair);
+        if (neededOthers(entry, pair) && plan.hasBlockedEnd(name) && !plan.wasLinkedBefore(name)) {
+            cutByBlocks.put(name, new Weld(pair, entry.position(), true, false));
+        }
+    }
+
+    private void noteRetries(LogEntry entry) {
+        if (entry.op().equals("hold") && Revert.hasSent(entry)) {
+            missingRetries.put(
+                    names.of(entry.identifiers()), new Event("retry", entry.id(), null, entry.identifiers()));
+        } else if (entry.op().equals("retry")) {
+            missingRetries.remove(names.of(entry.identifiers()));
+        }
+    }
+
+    private void readLinks(Touched profile) {
+        Reversal.Links links = graph.links(profile.member);
+        profile.isTruncated = links.truncated();
+        links.pairs().forEach(pair -> profile.links.add(names.of(pair)));
+        profile.links.forEach(name -> name.forEach(end -> byMember.put(end, profile)));
+    }
+
+    private void dateLinks() {
+        var earlierLinks = new EarlierLinks(names);
+        log().forEach(entry -> {
+            earlierLinks.follow(entry);
+            if (entry.op().equals("release")) {
+                profilesOf(entry.identifiers())
+                        .forEach(profile -> names.ofAllPairs(entry).forEach(profile.linkedSince::remove));
+            } else if (Revert.hasSent(entry) && !entry.op().equals("retry")) {
+                profilesOf(entry.identifiers()).forEach(profile -> profile.lastCut = entry.position());
+            } else {
+                for (List<String> pair : entry.linked()) {
+                    profilesOf(pair)
+                            .findFirst()
+                            .ifPresent(profile -> date(profile, entry, pair, earlierLinks.endOf(entry, pair)));
+                }
+            }
+        });
+    }
+
+    private void date(Touched profile, LogEntry entry, List<String> pair, long linkedUntil) {
+        List<String> name = names.of(pair);
+        Weld before = profile.linkedSince.get(name);
+        boolean isWithin = entry.within().contains(pair);
+        if (entry.introductions().contains(pair)) {
+            profile.introductions.add(name);
+        }
+        if (before != null && entry.wereCut().contains(pair)) {
+            // An unblock brings a pair back unjudged, so a weld stays one.
+            long position = isWithin && !before.isWithin() ? entry.position() : before.position();
+            profile.linkedSince.put(name, new Weld(pair, position, isWithin || before.isWithin(), before.wasHeld()));
+        } else if (!plan.wasLinkedBefore(name)
+                && !plan.undoes(entry, pair)
+                && (before != null || linkedUntil < plan.firstPosition())) {
+            boolean wasHeld = entry.wereHeld().contains(pair) && !profile.isTruncated;
+            profile.linkedSince.remove(name);
+            profile.linkedSince.put(name, new Weld(pair, entry.position(), isWithin, wasHeld));
+        }
+    }
+
+    /** Joins the links again in their order, with and without the wrong ones. */
+    private void replay() {
+        var with = new Components();
+        var without = new Components();
+        byMember.forEach((member, profile) -> {
+            if (!suspected.contains(profile)) {
+                with.join(List.of(member, names.of(profile.member)));
+            }
+        });
+        List<Step> steps = new ArrayList<>();
+        plan.wrongPairs().stream()
+                .filter(Revert.Wrong::isLinked)
+                .forEach(wrong -> steps.add(new Step(wrong.since(), () -> with.join(names.of(wrong.pair())))));
+        for (Touched profile : suspected) {
+            profile.linkedSince.keySet().removeIf(name -> !profile.isTruncated && !profile.links.contains(name));
+            profile.links.stream()
+                    .filter(name -> !profile.linkedSince.containsKey(name))
+                    .forEach(name -> {
+                        with.join(name);
+                        without.join(name);
+                    });
+            profile.linkedSince.forEach((name, link) -> steps.add(new Step(link.position(), () -> {
+                boolean neededOthers = link.isWithin()
+                        || with.joins(name)
+                        || (profile.introductions.contains(name) && !joinsLoginAndEmail(profile, name, without));
+                if (neededOthers && link.position() >= profile.firstWrong && !without.joins(name)) {
+                    profile.welds.add(link);
+                } else if (profile.links.contains(name)) {
+                    without.join(name);
+                }
+                with.join(name);
+            })));
+        }
+        steps.sort(Comparator.comparingLong(Step::position));
+        steps.forEach(step -> step.replay().run());
+    }
+
+    private static boolean joinsLoginAndEmail(Touched profile, List<String> name, Components components) {
+        List<String> joined = profile.links.stream()
+                .flatMap(List::stream)
+                .filter(member -> name.stream().anyMatch(end -> components.joins(List.of(member, end))))
+                .toList();
+        return PairNames.haveType(joined, "login") && PairNames.haveType(joined, "email");
+    }
+
+    private Stream<Touched> profilesOf(List<String> identifiers) {
+        return identifiers.stream().flatMap(each -> Stream.ofNullable(byMember.get(names.of(each))));
+    }
+
+    private void resolve(Collection<String> identifiers, BiConsumer<String, String> withProfileId) {
+        List<String> asked = List.copyOf(identifiers);
+        List<Optional<String>> ids = Reversal.inRequests(asked, graph::profileIds);
+        for (int i = 0; i < asked.size(); i++) {
+            String identifier = asked.get(i);
+            ids.get(i).ifPresent(id -> withProfileId.accept(identifier, id));
+        }
+    }
+
+    private Stream<LogEntry> log() {
+        return new RangeReader(graph, plan.firstPosition(), graph.position()).after(plan.firstPosition() - 1);
+    }
+}

@@ -1,0 +1,183 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.RevertedGraph.BAD;
+import static io.idgraph.cluster.RevertedGraph.GOOD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.client.LogEntry;
+import io.idgraph.client.LogRange;
+import io.idgraph.client.Reversal;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
+import io.idgraph.graph.policy.Edition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Any range of links is reverted, whole or in pieces, beside repair and a good sender, by a command that may be killed. */
+class RevertPropertyTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 1_500);
+    private static final List<String> ALL = List.of(
+            "login:ada",
+            "login:bob",
+            "email:ada@gmail.com",
+            "email:bob@gmail.com",
+            "email:eve@gmail.com",
+            "phone:+14155552671",
+            "card:k1",
+            "cookie:c1",
+            "cookie:c2",
+            "cookie:c3");
+
+    private SplittableRandom random;
+    private RevertedGraph graph;
+    private List<List<String>> held = List.of();
+    private boolean leavesConfirmation;
+
+    @Test
+    void theEarlierGroupsReturn() {
+        int exact = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            random = new SplittableRandom(seed);
+            try (var opened = new RevertedGraph(Edition.CURRENT)) {
+                graph = opened;
+                exact += checkStory(seed) ? 1 : 0;
+            }
+        }
+        assertThat(exact).isGreaterThan(SEEDS / 2);
+    }
+
+    /** Returns whether the range had no part, and confirmed no older pair without linking it. A revert leaves both in force. */
+    private boolean checkStory(int seed) {
+        makePast();
+        leavesConfirmation = false;
+        Set<Set<String>> groups = whoIsTogether();
+        Set<Set<String>> staying = graph.linksOf(ALL);
+        Set<Set<String>> known = new HashSet<>(staying);
+        held = graph.held();
+        held.forEach(pair -> known.add(Set.copyOf(pair)));
+        long before = graph.position();
+        String key = random.nextBoolean() ? new Origin(BAD, 0).keyId() : null;
+        List<LogRange> pieces = new ArrayList<>();
+        for (int left = random.nextInt(1, 4); left > 0; left--) {
+            long from = graph.position() + 1;
+            for (int events = random.nextInt(1, 4); events > 0; events--) {
+                linkAny(BAD);
+                perhapsRepeat();
+            }
+            pieces.add(LogRange.ofPositions(from, graph.position()).sentWith(key));
+        }
+        staying.retainAll(graph.linksOf(ALL));
+
+        for (LogRange piece : pieces.reversed()) {
+            Reversal done = revertDespiteKills(piece);
+            assertThat(done.isComplete()).as(() -> story(seed, pieces)).isTrue();
+            done.doubts().forEach(pair -> staying.remove(Set.copyOf(pair)));
+        }
+
+        assertThat(graph.linksOf(ALL)).as(() -> story(seed, pieces)).isSubsetOf(known);
+        assertThat(staying).as(() -> story(seed, pieces)).isSubsetOf(graph.linksOf(ALL));
+        boolean isExact = !leavesConfirmation
+                && graph.page(before, Integer.MAX_VALUE).stream()
+                        .map(LogEntry::op)
+                        .noneMatch("part"::equals);
+        if (isExact) {
+            assertThat(whoIsTogether()).as(() -> story(seed, pieces)).isEqualTo(groups);
+        }
+        return isExact;
+    }
+
+    private void makePast() {
+        List<String> blocked = new ArrayList<>();
+        for (int left = random.nextInt(2, 10); left > 0; left--) {
+            switch (random.nextInt(10)) {
+                case 0 -> {
+                    blocked.add(any(1)[0]);
+                    graph.decide(GOOD, Op.BLOCK, blocked.getLast());
+                }
+                case 1 -> graph.decide(GOOD, Op.UNLINK, any(3));
+                default -> linkAny(GOOD);
+            }
+        }
+        blocked.forEach(each -> graph.decide(GOOD, Op.UNBLOCK, each));
+        // A held pair that could link would do so at its next repeat, with or without the range.
+        for (int count = Integer.MAX_VALUE; graph.held().size() < count; ) {
+            count = graph.held().size();
+            graph.held().forEach(pair -> graph.decide(GOOD, Op.RETRY, pair.toArray(String[]::new)));
+        }
+    }
+
+    private Reversal revertDespiteKills(LogRange range) {
+        graph.betweenEventsOfRevert = () -> {
+            if (random.nextBoolean()) {
+                graph.repair();
+                perhapsRepeat();
+            }
+            if (random.nextInt(20) == 0) {
+                throw new CancellationException();
+            }
+        };
+        try {
+            return graph.revert(range);
+        } catch (CancellationException _) {
+            return revertDespiteKills(range);
+        }
+    }
+
+    private void perhapsRepeat() {
+        if (!held.isEmpty() && random.nextInt(3) == 0) {
+            graph.link(GOOD, held.get(random.nextInt(held.size())).toArray(String[]::new));
+        }
+    }
+
+    private void linkAny(int key) {
+        String[] named = any(random.nextInt(4) == 0 ? 3 : 2);
+        if (random.nextInt(4) == 0) {
+            long position = graph.confirm(key, named);
+            List<List<String>> linked = graph.page(position - 1, 1).stream()
+                    .filter(entry -> entry.position() == position)
+                    .flatMap(entry -> entry.linked().stream())
+                    .toList();
+            leavesConfirmation |=
+                    held.stream().anyMatch(pair -> List.of(named).containsAll(pair) && !linked.contains(pair));
+        } else {
+            graph.link(key, named);
+        }
+    }
+
+    private String[] any(int count) {
+        List<String> all = new ArrayList<>(ALL);
+        Collections.shuffle(all, random);
+        return all.subList(0, count).toArray(String[]::new);
+    }
+
+    private Set<Set<String>> whoIsTogether() {
+        Set<Set<String>> pairs = new HashSet<>();
+        for (String one : ALL) {
+            ALL.subList(0, ALL.indexOf(one)).stream()
+                    .filter(other -> graph.together(one, other))
+                    .forEach(other -> pairs.add(Set.of(one, other)));
+        }
+        return pairs;
+    }
+
+    private String story(int seed, List<LogRange> pieces) {
+        return graph.page(0, Integer.MAX_VALUE).stream()
+                .map(entry -> "%d %s %s %s %s linked %s held %s"
+                        .formatted(
+                                entry.position(),
+                                entry.keyId(),
+                                entry.op(),
+                                entry.id(),
+                                entry.identifiers(),
+                                entry.linked(),
+                                entry.held()))
+                .collect(Collectors.joining("\n", "seed " + seed + ", " + pieces + "\n", "\n"));
+    }
+}

@@ -1,0 +1,221 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.RevertedGraph.BAD;
+import static io.idgraph.cluster.RevertedGraph.GOOD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.client.LogRange;
+import io.idgraph.client.Reversal;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
+import io.idgraph.graph.policy.Edition;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RevertStoriesTest {
+    private static final String ADA = "login:ada";
+    private static final String HERS = "email:ada@gmail.com";
+    private static final String EVE = "email:eve@gmail.com";
+    private static final String PHONE = "phone:+14155552671";
+    private static final String BROWSER = "cookie:c1";
+
+    private RevertedGraph graph = new RevertedGraph(Edition.CURRENT);
+
+    @AfterEach
+    void close() {
+        graph.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FOURTH", "FIFTH"})
+    void repairBetweenTheUnlinksWeldsNobody(Edition edition) {
+        use(edition);
+        eveIsAdasGuest();
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(BAD, ADA, "cookie:stranger");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void anOlderHeldPairThatAGoodKeyRepeatsIsHeldAgain() {
+        eveIsAdasGuest();
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, TestCluster.identifiers(EVE).getFirst().canonical().toString(), BROWSER);
+
+        assertThat(revertFrom(from).rejudgedPairs()).isOne();
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+        assertThat(graph.held()).containsExactly(List.of(EVE, BROWSER));
+    }
+
+    @Test
+    void aGoodKeysRightPairStaysAndIsJudgedOnce() {
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.link(BAD, ADA, BROWSER);
+        graph.link(GOOD, HERS, BROWSER);
+
+        assertThat(revertFrom(from).stillConnected()).isOne();
+
+        assertThat(graph.together(ADA, BROWSER)).isTrue();
+        assertThat(revertFrom(from).rejudgedPairs()).isZero();
+    }
+
+    @Test
+    void aReleaseSinceIsNoWeld() {
+        eveIsAdasGuest();
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.decide(GOOD, Op.RELEASE, EVE, BROWSER);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isTrue();
+    }
+
+    @Test
+    void aWeldIsFoundAfterABlockHasCutTheWrongPair() {
+        eveIsAdasGuest();
+        graph.confirm(GOOD, ADA, "card:1");
+        long from = graph.confirm(BAD, EVE, "card:1");
+        graph.link(GOOD, EVE, BROWSER);
+        graph.decide(GOOD, Op.BLOCK, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void anUnblockBringsNoWeldBack() {
+        eveIsAdasGuest();
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, EVE, BROWSER);
+        graph.decide(GOOD, Op.BLOCK, EVE);
+
+        revertFrom(from);
+        graph.decide(GOOD, Op.UNBLOCK, EVE);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FOURTH", "FIFTH"})
+    void aPairThatWasCutLongAgoAndThenHeldIsNotSpared(Edition edition) {
+        use(edition);
+        graph.link(GOOD, EVE, BROWSER);
+        graph.decide(GOOD, Op.BLOCK, EVE);
+        graph.link(GOOD, ADA, HERS, BROWSER);
+        graph.decide(GOOD, Op.UNBLOCK, EVE);
+
+        revertFrom(graph.confirm(BAD, ADA, EVE, BROWSER));
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FOURTH", "FIFTH"})
+    void aPartSparesNoPairThatWasAlwaysHeld(Edition edition) {
+        use(edition);
+        adaIsIntroduced();
+        graph.link(GOOD, PHONE, BROWSER);
+        long from = graph.link(BAD, EVE, BROWSER);
+        graph.link(BAD, ADA, PHONE, BROWSER);
+
+        Reversal done = revertFrom(from);
+
+        assertThat(graph.together(ADA, PHONE)).isFalse();
+        assertThat(done.doubts()).isEqualTo(edition == Edition.FOURTH ? Set.of(List.of(PHONE, BROWSER)) : Set.of());
+    }
+
+    @Test
+    void halvesKeepWhatTheWholeKeeps() {
+        adaIsIntroduced();
+        long first = graph.link(BAD, EVE, BROWSER);
+        long last = graph.link(BAD, ADA, HERS, BROWSER);
+
+        graph.revert(LogRange.ofPositions(last, last));
+        assertThat(graph.together(ADA, HERS)).isFalse();
+        graph.revert(LogRange.ofPositions(first, last - 1));
+
+        assertThat(graph.linksOf(List.of(ADA))).containsOnly(Set.of(ADA, BROWSER), Set.of(HERS, BROWSER));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FOURTH", "FIFTH"})
+    void anOlderPairThatTheRangeUnlinksAndLinksStaysOrIsNamed(Edition edition) {
+        use(edition);
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.decide(BAD, Op.UNLINK, ADA, HERS);
+        graph.link(BAD, ADA, HERS);
+
+        Reversal done = revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isEqualTo(edition == Edition.FIFTH);
+        assertThat(done.doubts()).hasSize(edition == Edition.FIFTH ? 0 : 1);
+    }
+
+    @Test
+    void anotherKeysUnlinkStays() {
+        graph.link(GOOD, ADA, EVE);
+        long from = graph.decide(GOOD, Op.UNLINK, ADA, EVE);
+        graph.link(BAD, ADA, EVE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void aBlockJustAfterTheRangeIsNamed() {
+        graph.link(GOOD, ADA, HERS);
+        long last = giveHerEmailToOthers(19);
+        graph.decide(GOOD, Op.BLOCK, "cookie:kiosk");
+
+        assertThat(graph.plan(LogRange.ofPositions(2, last)).blocked()).containsExactly(HERS);
+    }
+
+    @Test
+    void revertedPairsCountTowardsAHubOnlyIfTheyComeAgain() {
+        graph.link(GOOD, ADA, HERS);
+        graph.revert(LogRange.ofPositions(2, giveHerEmailToOthers(18)));
+
+        graph.link(GOOD, "login:husband", HERS);
+        assertThat(graph.together(ADA, HERS)).isTrue();
+
+        giveHerEmailToOthers(18);
+        assertThat(graph.together(ADA, HERS)).isFalse();
+    }
+
+    private long giveHerEmailToOthers(int logins) {
+        return IntStream.range(0, logins)
+                .mapToLong(i -> graph.link(BAD, "login:u" + i, HERS))
+                .max()
+                .orElseThrow();
+    }
+
+    private void use(Edition edition) {
+        graph.close();
+        graph = new RevertedGraph(edition);
+    }
+
+    private void eveIsAdasGuest() {
+        graph.link(GOOD, ADA, HERS, BROWSER);
+        graph.link(GOOD, EVE, BROWSER);
+    }
+
+    private void adaIsIntroduced() {
+        graph.link(GOOD, ADA, BROWSER);
+        graph.link(GOOD, HERS, BROWSER);
+    }
+
+    private Reversal revertFrom(long position) {
+        return graph.revert(LogRange.ofPositions(position, graph.position()).sentWith(new Origin(BAD, 0).keyId()));
+    }
+}
