@@ -25,7 +25,7 @@ public interface Fields {
                 + ", or link such rows with --accept " + name + ".";
     }
 
-    /** @param accepted types */
+    /** JSON has no columns, so the user accepts types. */
     record InJson(Set<String> accepted) implements Fields {
         @Override
         public @Nullable String nameOf(String type) {

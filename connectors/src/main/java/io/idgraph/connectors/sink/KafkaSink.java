@@ -86,9 +86,10 @@ public final class KafkaSink {
     private void resume(SinkTopics topics, Transactions out, LongConsumer onCommit) throws InterruptedException {
         topics.prepare();
         var records = new SinkRecords(settings, topics.idOfMap());
+        TopicReader reader = topics.readerBeside(out);
         if (hasOwned) {
             List<String> owners =
-                    saved(topics, records, IsolationLevel.READ_UNCOMMITTED).owners();
+                    saved(reader, records, IsolationLevel.READ_UNCOMMITTED).owners();
             if (!owners.isEmpty() && !owners.getLast().startsWith(id)) {
                 throw new KafkaException("another sink has taken over the topic " + settings.topic());
             }
@@ -97,9 +98,10 @@ public final class KafkaSink {
         out.send(List.of(records.owner(id)));
         out.commit();
         hasOwned = true;
-        Saved saved = saved(topics, records, IsolationLevel.READ_COMMITTED);
+        Saved saved = saved(reader, records, IsolationLevel.READ_COMMITTED);
         String map = settings.mapTopic();
         if (map != null) {
+            out.probe(map, SinkRecords.mapKey("", ""));
             String mark = " " + records.idOfMap();
             var leftovers = new Leftovers(topics, records, out, saved.cursors());
             if (saved.owners().size() < 2) {
@@ -116,9 +118,9 @@ public final class KafkaSink {
     /** @param owners oldest first. Each is a sink's ID, which its map's follows once that has no {@link Leftovers} */
     private record Saved(Map<String, String> cursors, List<String> owners) {}
 
-    private Saved saved(SinkTopics topics, SinkRecords records, IsolationLevel isolation) {
+    private Saved saved(TopicReader reader, SinkRecords records, IsolationLevel isolation) {
         var saved = new Saved(new HashMap<>(), new ArrayList<>());
-        topics.read(settings.positionsTopic(), isolation, (key, value) -> {
+        reader.read(settings.positionsTopic(), isolation, (key, value) -> {
             String name = new String(key, UTF_8);
             if (!name.equals(SinkRecords.OWNER_KEY)) {
                 saved.cursors().compute(name, (_, _) -> value == null ? null : records.cursorOf(value));

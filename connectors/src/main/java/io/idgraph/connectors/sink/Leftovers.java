@@ -44,7 +44,7 @@ final class Leftovers {
     }
 
     private void forEach(String map, Consumer<byte[]> action) {
-        topics.read(map, IsolationLevel.READ_UNCOMMITTED, (key, value) -> {
+        topics.readerBeside(out).read(map, IsolationLevel.READ_UNCOMMITTED, (key, value) -> {
             if (value != null && SinkRecords.isMapKey(key) && !cursors.containsKey(SinkRecords.tenantOf(key))) {
                 action.accept(key);
             }

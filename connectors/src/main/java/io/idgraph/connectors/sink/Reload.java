@@ -56,7 +56,7 @@ final class Reload {
         long[] hashes = exported.build().toArray();
         Arrays.sort(hashes);
         // Some consumers see the records of aborted transactions, so those need tombstones too.
-        topics.read(map, IsolationLevel.READ_UNCOMMITTED, (key, value) -> {
+        topics.readerBeside(out).read(map, IsolationLevel.READ_UNCOMMITTED, (key, value) -> {
             if (value != null
                     && done.containsKey(SinkRecords.tenantOf(key))
                     && Arrays.binarySearch(hashes, hash(key)) < 0) {

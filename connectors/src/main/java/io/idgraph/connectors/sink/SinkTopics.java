@@ -8,27 +8,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.jspecify.annotations.Nullable;
 
-/** Makes the sink's topics, and reads them back. Any thread. */
+/** Makes the sink's topics, and describes them. Any thread. */
 final class SinkTopics implements AutoCloseable {
-    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-    private static final Duration STALL_MAX = Duration.ofMinutes(1);
-
     private final SinkSettings settings;
     private final Admin admin;
 
@@ -59,35 +53,23 @@ final class SinkTopics implements AutoCloseable {
                 : settings.mapTopic() + "/" + describe(settings.mapTopic()).topicId();
     }
 
-    /** Shows at least all that the topic has now, but for records without a key. */
-    void read(String topic, IsolationLevel isolation, BiConsumer<byte[], byte @Nullable []> keyAndValue) {
+    TopicReader readerBeside(Transactions out) {
+        return new TopicReader(
+                this::endsOf,
+                isolation -> new KafkaConsumer<>(
+                        settings.consumer(isolation), new ByteArrayDeserializer(), new ByteArrayDeserializer()),
+                out);
+    }
+
+    private Map<TopicPartition, Long> endsOf(String topic) {
         Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
         describe(topic)
                 .partitions()
                 .forEach(one -> partitions.put(new TopicPartition(topic, one.partition()), OffsetSpec.latest()));
         // A consumer's own ends would leave out a committed transaction whose markers are still on their way.
-        var ends = await(admin.listOffsets(partitions).all());
-        try (var reader = new KafkaConsumer<>(
-                settings.consumer(isolation), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-            for (var end : ends.entrySet()) {
-                reader.assign(List.of(end.getKey()));
-                long movedAt = System.nanoTime();
-                for (long position = reader.position(end.getKey());
-                        position < end.getValue().offset(); ) {
-                    for (var record : reader.poll(POLL_TIMEOUT)) {
-                        if (record.key() != null) {
-                            keyAndValue.accept(record.key(), record.value());
-                        }
-                    }
-                    if (reader.position(end.getKey()) > position) {
-                        position = reader.position(end.getKey());
-                        movedAt = System.nanoTime();
-                    } else if (System.nanoTime() - movedAt > STALL_MAX.toNanos()) {
-                        throw new TimeoutException(topic + " was not read in time");
-                    }
-                }
-            }
-        }
+        return await(admin.listOffsets(partitions).all()).entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, end -> end.getValue().offset()));
     }
 
     @Override
@@ -131,7 +113,7 @@ final class SinkTopics implements AutoCloseable {
                 await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
     }
 
-    private static <T> T await(Future<T> answer) {
+    static <T> T await(Future<T> answer) {
         try {
             return answer.get();
         } catch (ExecutionException e) {
