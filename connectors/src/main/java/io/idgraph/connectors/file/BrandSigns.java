@@ -1,6 +1,6 @@
 package io.idgraph.connectors.file;
 
-import io.idgraph.connectors.file.Person.Id;
+import io.idgraph.connectors.file.Person.LinkedId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,8 +21,8 @@ final class BrandSigns {
     private static final int IDS_PER_CLASH_MAX = 10;
 
     /** A row of an ID. Rows that say the same have the same rank. */
-    record Sighting(long rank, Map<String, String> brands, List<Id> others, boolean isConfirmed, long line) {
-        static Sighting of(Row row, List<Id> others) {
+    record Sighting(long rank, Map<String, String> brands, List<LinkedId> others, boolean isConfirmed, long line) {
+        static Sighting of(Row row, List<LinkedId> others) {
             long rank = Distinct.hash(new TreeMap<>(row.brands()) + " " + others + row.isConfirmed());
             return new Sighting(rank, Map.copyOf(row.brands()), others, row.isConfirmed(), row.line());
         }

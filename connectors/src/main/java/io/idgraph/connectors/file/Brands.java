@@ -1,7 +1,7 @@
 package io.idgraph.connectors.file;
 
 import io.idgraph.connectors.file.BrandSigns.Sighting;
-import io.idgraph.connectors.file.Person.Id;
+import io.idgraph.connectors.file.Person.LinkedId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,14 +50,14 @@ final class Brands implements FileCheck {
                 otherNames.put(column, brand);
             }
         });
-        for (Id id : person.ids()) {
+        for (LinkedId id : person.ids()) {
             if (id.isIssued()) {
                 note(id, person.besides(id), row);
             }
         }
     }
 
-    private void note(Id id, List<Id> others, Row row) {
+    private void note(LinkedId id, List<LinkedId> others, Row row) {
         for (Sample<List<Sighting>> sample : samples) {
             List<Sighting> seen = others.isEmpty() ? null : sample.of(id.text());
             if (seen == null) {

@@ -22,6 +22,7 @@ public final class CsvRows implements Rows {
     private final Iterator<CSVRecord> records;
     private final int linesAbove;
     private final RowShape shape;
+    private final CutEnd cutEnd;
     private final Routing routing;
     private final List<Integer> tenantColumns = new ArrayList<>();
 
@@ -39,6 +40,7 @@ public final class CsvRows implements Rows {
             }
         }
         this.shape = new RowShape(header, file.head());
+        this.cutEnd = new CutEnd(file, header);
         this.times = options.times();
         this.linesAbove = header.row().line() - 1;
         for (int i = 0; i < linesAbove; i++) {
@@ -71,6 +73,9 @@ public final class CsvRows implements Rows {
                         line, "this header differs from the first; import the rest as a file of its own");
             }
             String problem = shape.problemWith(cells, padded);
+            if (problem == null && cutEnd.isAt(linesAbove + parser.getCurrentLineNumber(), cells)) {
+                problem = CutEnd.PROBLEM;
+            }
             return problem == null ? toRow(line, cells) : new Row.Unusable(line, problem);
         }
     }

@@ -14,7 +14,7 @@ final class Distinct {
         for (int i = 0; i < text.length(); i++) {
             hash = (hash ^ (hash >>> 29) ^ text.charAt(i)) * 0x9E3779B97F4A7C15L;
         }
-        return (hash ^ (hash >>> 32)) * 0xBF58476D1CE4E5B9L >>> 1;
+        return ((hash ^ (hash >>> 32)) * 0xBF58476D1CE4E5B9L) >>> 1;
     }
 
     void add(String text) {

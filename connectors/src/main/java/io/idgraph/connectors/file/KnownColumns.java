@@ -119,6 +119,11 @@ final class KnownColumns {
                         .matches();
     }
 
+    /** Whether some system gives its values out, so that another may have given one to somebody else. */
+    static boolean isIssued(@Nullable String type) {
+        return "login".equals(type) || isCustomType(type);
+    }
+
     static boolean isDevice(@Nullable String type) {
         return type != null && (type.equals("device") || VendorTypes.kindOf(type) == Kind.DEVICE);
     }

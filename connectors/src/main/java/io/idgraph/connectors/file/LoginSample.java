@@ -1,7 +1,7 @@
 package io.idgraph.connectors.file;
 
 import io.idgraph.client.Profile;
-import io.idgraph.connectors.file.Person.Id;
+import io.idgraph.connectors.file.Person.LinkedId;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Normaliser;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class LoginSample implements FileCheck {
         if (person.all("email").isEmpty()) {
             return;
         }
-        for (Id id : person.ids()) {
+        for (LinkedId id : person.ids()) {
             Holder holder = id.isIssued()
                     ? byType.computeIfAbsent(id.type(), _ -> new Sample<>(IDS_MAX, Holder::new))
                             .of(id.text())

@@ -18,7 +18,7 @@ public final class Person {
     private static final Pattern NOT_A_DIGIT = Pattern.compile("[^0-9]");
 
     /** @param text as {@code type:value} */
-    record Id(String type, String text) {
+    record LinkedId(String type, String text) {
         String value() {
             return text.substring(type.length() + 1);
         }
@@ -32,25 +32,24 @@ public final class Person {
             };
         }
 
-        /** Whether some system gave it out, so that another may have given it to somebody else. */
         boolean isIssued() {
-            return type.equals("login") || KnownColumns.isCustomType(type);
+            return KnownColumns.isIssued(type);
         }
     }
 
-    private final List<Id> ids = new ArrayList<>();
+    private final List<LinkedId> ids = new ArrayList<>();
 
     private Person() {}
 
     static Person among(List<String> identifiers, Normaliser normaliser) {
         var person = new Person();
         for (String text : identifiers) {
-            Id id = linkable(text, normaliser);
+            LinkedId id = linkable(text, normaliser);
             if (id != null && !person.ids.contains(id)) {
                 person.ids.add(id);
             }
         }
-        person.ids.sort(Comparator.comparing(Id::text));
+        person.ids.sort(Comparator.comparing(LinkedId::text));
         return person;
     }
 
@@ -58,20 +57,20 @@ public final class Person {
         return identifier.substring(0, identifier.indexOf(':'));
     }
 
-    List<Id> ids() {
+    List<LinkedId> ids() {
         return ids;
     }
 
-    List<Id> all(String sort) {
-        List<Id> found = new ArrayList<>(ids);
+    List<LinkedId> all(String sort) {
+        List<LinkedId> found = new ArrayList<>(ids);
         found.removeIf(id -> !id.sort().equals(sort));
         return found;
     }
 
     /** What best tells whose row this is, apart from the ID: its emails, or else its phones, or else its other IDs. */
-    List<Id> besides(Id id) {
+    List<LinkedId> besides(LinkedId id) {
         for (String sort : List.of("email", "phone")) {
-            List<Id> contacts = all(sort);
+            List<LinkedId> contacts = all(sort);
             if (!contacts.isEmpty() && !sort.equals(id.sort())) {
                 return contacts;
             }
@@ -81,19 +80,19 @@ public final class Person {
                 .toList();
     }
 
-    private static @Nullable Id linkable(String text, Normaliser normaliser) {
+    private static @Nullable LinkedId linkable(String text, Normaliser normaliser) {
         // Only the tenant knows the region that a whole number needs.
         if (text.startsWith("phone:")) {
             String digits = NOT_A_DIGIT.matcher(text).replaceAll("");
             return digits.length() < PHONE_DIGITS
                     ? null
-                    : new Id("phone", "phone:" + digits.substring(digits.length() - PHONE_DIGITS));
+                    : new LinkedId("phone", "phone:" + digits.substring(digits.length() - PHONE_DIGITS));
         }
         byte[] bytes = text.getBytes(UTF_8);
         if (normaliser.normalise(bytes, 0, bytes.length) != null || normaliser.linkFlaw() != null) {
             return null;
         }
         Identifier identifier = Identifier.at(normaliser.packed(), 0);
-        return new Id(identifier.type(), identifier.toString());
+        return new LinkedId(identifier.type(), identifier.toString());
     }
 }

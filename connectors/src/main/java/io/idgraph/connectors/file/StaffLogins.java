@@ -1,6 +1,6 @@
 package io.idgraph.connectors.file;
 
-import io.idgraph.connectors.file.Person.Id;
+import io.idgraph.connectors.file.Person.LinkedId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -78,12 +78,12 @@ final class StaffLogins implements FileCheck {
     @Override
     public void look(Row row, Person person) {
         // The rules keep logins apart, whatever email they share.
-        List<Id> logins = person.all("login");
-        for (Id suspect : logins.isEmpty() ? person.all("email") : logins) {
+        List<LinkedId> logins = person.all("login");
+        for (LinkedId suspect : logins.isEmpty() ? person.all("email") : logins) {
             // A row with three emails is still one person's.
             Map<String, String> partners = person.besides(suspect).stream()
                     .collect(Collectors.toMap(
-                            id -> id.isIssued() ? "values of " + id.type() : CONTACTS, Id::text, String::concat));
+                            id -> id.isIssued() ? "values of " + id.type() : CONTACTS, LinkedId::text, String::concat));
             if (!row.isConfirmed()) {
                 // These may be gifts or invitations, which the rules hold.
                 partners.remove(CONTACTS);

@@ -35,6 +35,7 @@ public final class TextFile {
     private final BufferedReader reader;
     private long rowLine = 1;
     private int rowChars;
+    private long lineBreaks;
 
     /** A byte-order mark overrides the encoding given. The caller closes the stream. */
     public TextFile(InputStream bytes, Charset encoding) throws IOException {
@@ -85,6 +86,11 @@ public final class TextFile {
         return reader;
     }
 
+    /** Whether no line break follows this line, which must have been read. */
+    boolean endsWithin(long line) {
+        return line > lineBreaks;
+    }
+
     void rowStarts(long line) {
         rowLine = line;
         rowChars = 0;
@@ -123,6 +129,8 @@ public final class TextFile {
     }
 
     private final class Metered extends FilterReader {
+        private char previous;
+
         Metered(Reader source) {
             super(source);
         }
@@ -135,6 +143,10 @@ public final class TextFile {
             }
             int count = super.read(buffer, offset, length);
             rowChars += count;
+            for (int i = offset; i < offset + count; i++) {
+                lineBreaks += buffer[i] == '\r' || (buffer[i] == '\n' && previous != '\r') ? 1 : 0;
+                previous = buffer[i];
+            }
             return count;
         }
     }

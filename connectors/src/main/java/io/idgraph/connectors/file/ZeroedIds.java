@@ -103,7 +103,7 @@ final class ZeroedIds implements FileCheck {
         }
     }
 
-    private void note(String type, String id, List<Person.Id> emails, long line) {
+    private void note(String type, String id, List<Person.LinkedId> emails, long line) {
         OfId seen = bySort.computeIfAbsent(
                         new Sort(type, id.length() > DIGITS_KEPT), _ -> new Sample<>(IDS_MAX, OfId::new))
                 .of(id);

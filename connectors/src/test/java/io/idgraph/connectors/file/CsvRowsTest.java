@@ -401,6 +401,20 @@ class CsvRowsTest {
         assertThatThrownBy(() -> read("login\na", choice)).hasMessageContainingAll("\"dt\"", "folder");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void refusesALastRowThatIsCutInsideItsLogin(String lineBreak) throws IOException {
+        String above = ("Customers//note,email,login/" + ",a@x.org,1206/".repeat(20) + "\"two/lines\",b@x.org,")
+                .replace("/", lineBreak);
+
+        assertThat(read(above + "12").getLast()).contains("cut short");
+        assertThat(read(above + "12" + lineBreak).getLast()).contains("login:12");
+        assertThat(read(above + "1207").getLast()).contains("login:1207");
+        assertThat(read(above + "12" + lineBreak + ",c@x.org,1208"))
+                .hasSize(22)
+                .allMatch(row -> row.contains("login:12"));
+    }
+
     @Test
     void aMissingQuoteCannotSwallowAHugeFile() {
         String file = "login\n\"open\n" + "row\n".repeat(TextFile.ROW_CHARS_MAX);
