@@ -1,5 +1,7 @@
 package io.idgraph.graph.identifier;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
@@ -16,6 +18,11 @@ public final class Digests {
 
     private static final Pattern BASE_64 = Pattern.compile("[\\w+/-]{43}=?|[\\w+/-]{27}=|[\\w+/-]{22}==");
     private static final Pattern SENDABLE = Pattern.compile("\\p{XDigit}{64}|[\\w+/-]{43}=?");
+
+    private static final Pattern LABEL =
+            Pattern.compile("(?i)[{$]?(?:sha(?:[-_]?(?:256|1|2))?|md5|hash(?:ed)?)[-_=:}$/|.] ?");
+    private static final byte[][] STARTS_OF_LABELS = {{'s', 'h', 'a'}, {'m', 'd', '5'}, {'h', 'a', 's', 'h'}};
+    private static final int SHORTEST_WITH_LABEL = 28;
 
     private Digests() {}
 
@@ -40,6 +47,22 @@ public final class Digests {
             case 43, 44, 71 -> true;
             default -> false;
         };
+    }
+
+    /** Reads one that follows its algorithm's name, as in {@code sha256=…}. Most other values fail on their first bytes. */
+    static byte @Nullable [] decodeLabelled(byte[] text, int start, int end) {
+        if (end - start < SHORTEST_WITH_LABEL) {
+            return null;
+        }
+        int name = text[start] == '{' || text[start] == '$' ? start + 1 : start;
+        for (byte[] known : STARTS_OF_LABELS) {
+            if (Ascii.startsWithIgnoringCase(text, name, known)) {
+                String value = new String(text, start, end - start, UTF_8);
+                Matcher label = LABEL.matcher(value);
+                return label.lookingAt() ? decode(value.substring(label.end())) : null;
+            }
+        }
+        return null;
     }
 
     static byte @Nullable [] decode(String text) {

@@ -170,7 +170,7 @@ final class LinkScreen {
                         Wrappings.unwrapped(URLDecoder.decode(value, UTF_8).strip()), escapings - 1);
     }
 
-    private static boolean isFillerDigest(byte[] digest, int offset, int length) {
+    static boolean isFillerDigest(byte[] digest, int offset, int length) {
         byte first = digest[offset];
         // Each byte equals the next, if the two overlapping ranges are equal.
         boolean isBlank = (first == 0 || first == -1)

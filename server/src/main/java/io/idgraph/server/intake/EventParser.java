@@ -96,7 +96,7 @@ public final class EventParser {
     }
 
     private SubmissionBuilder builder() {
-        return new SubmissionBuilder(recipient, nowMillis, length).notingLeads(notesLeads);
+        return new SubmissionBuilder(recipient, nowMillis, length, level).notingLeads(notesLeads);
     }
 
     private EventSorter single(EventFormat format) {

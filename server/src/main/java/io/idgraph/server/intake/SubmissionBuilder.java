@@ -2,6 +2,7 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventWeight;
@@ -36,6 +37,7 @@ final class SubmissionBuilder {
     private static final int UNREAD_LISTED_MAX = 16;
 
     private final long nowMillis;
+    private final int level;
     private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
     private final List<Submission.Doubt> doubts = new ArrayList<>();
@@ -78,7 +80,8 @@ final class SubmissionBuilder {
         void add(int bytes, long weight, boolean isLink);
     }
 
-    SubmissionBuilder(Recipient recipient, long nowMillis, int bodyBytes) {
+    SubmissionBuilder(Recipient recipient, long nowMillis, int bodyBytes, int level) {
+        this.level = level;
         // Typical events pack to a third of their JSON.
         this.batch = new EventBatch.Builder(64 + bodyBytes / 8 * 3);
         this.normaliser = Normaliser.of(recipient.spelling());
@@ -209,7 +212,7 @@ final class SubmissionBuilder {
             return false;
         }
         Flaw formFlaw = flawOf(type, json);
-        Flaw flaw = formFlaw == null ? normaliser.linkFlaw() : formFlaw;
+        Flaw flaw = formFlaw == null ? linkFlaw() : formFlaw;
         if (flaw == null) {
             identifiers.add(normaliser.packed(), 0);
         } else {
@@ -221,7 +224,7 @@ final class SubmissionBuilder {
     /** Normalises the scanner's text as a value of this type. */
     Value valueOf(byte[] type, JsonScanner json, boolean isText) {
         Flaw formFlaw = isText ? flawOf(type, json) : Flaw.NOT_A_STRING;
-        Flaw flaw = formFlaw == null ? normaliser.linkFlaw() : formFlaw;
+        Flaw flaw = formFlaw == null ? linkFlaw() : formFlaw;
         return new Value(
                 flaw == null ? Identifier.at(normaliser.packed(), 0) : null,
                 formFlaw == null,
@@ -336,12 +339,16 @@ final class SubmissionBuilder {
         return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts, leads);
     }
 
+    private @Nullable Flaw linkFlaw() {
+        return level >= Levels.SECOND ? normaliser.strictLinkFlaw() : normaliser.linkFlaw();
+    }
+
     private void note(@Nullable Flaw flaw, JsonScanner json) {
         if (flaw != null) {
             ignore(json, flaw);
             return;
         }
-        Flaw linkFlaw = normaliser.linkFlaw();
+        Flaw linkFlaw = linkFlaw();
         if (linkFlaw == null) {
             identifiers.add(normaliser.packed(), 0);
         } else {
