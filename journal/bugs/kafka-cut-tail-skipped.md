@@ -8,3 +8,4 @@
 - **Still open.** An offset that was committed without an epoch, as by a tool that resets a group, has none until the partition's next record is read. Nothing says which log it was of.
 - **Test.** `CutLogTest`. Its `afterAnOffsetWithNoEpochAndBeforeAnyRecord` is expected to fail.
 - **Settled in 0.5.0.** On assignment such an offset gets the present leader's epoch, and is committed with it. The epoch of the record before it would show the same cuts, but that record may be deleted or compacted away, and reading it needs a second way of fetching. A cut between the tool's commit and the first assignment leaves no trace in Kafka. `KafkaSourceTest` truncates a real broker's log.
+- **Why that cannot be fixed.** A tool commits offset 10, the log is cut to 5, and producers fill it to 25. Or the cut and the filling come first, and the tool then commits 10 in order to skip bad records. The source is given the same log, epochs and offset, and Kafka does not say when a commit was made. The first history needs records 5 to 9 read, and the second forbids it. `CutLogTest.afterAToolsOffsetAndBeforeTheFirstAssignment` is expected to fail.

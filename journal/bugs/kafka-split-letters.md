@@ -3,4 +3,4 @@
 - **Found by** a model reading the source. It was shown with a mock producer, and not with a broker.
 - **Cause.** After `flush`, every answer that was no success was taken for a failure. Kafka may split a batch, and the answer of one that is still on its way threw `IllegalStateException`.
 - **Fix.** Each answer is awaited.
-- **Test.** `DeadLettersTest.aLetterThatOutlastsTheFlushIsAwaited`.
+- **Test.** `DeadLettersTest.noOffsetPassesALetterThatIsOnItsWay`.

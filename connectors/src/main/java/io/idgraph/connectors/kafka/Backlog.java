@@ -1,6 +1,5 @@
 package io.idgraph.connectors.kafka;
 
-import io.idgraph.client.Result;
 import io.idgraph.connectors.kafka.PartitionBacklog.Progress;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,8 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** What is unfinished of all partitions, and what of their progress is not committed. */
@@ -53,8 +50,8 @@ final class Backlog {
     }
 
     /** Passes on the results that have come. Throws a failure. */
-    void takeFinished(BiConsumer<ConsumerRecord<byte[], byte[]>, Result> listener) {
-        revoked.forEach(partition -> partition.takeFinished((_, _) -> {}));
+    void takeFinished(PartitionBacklog.Listener listener) {
+        revoked.forEach(partition -> partition.takeFinished((_, _) -> null));
         revoked.removeIf(PartitionBacklog::awaitsNothing);
         replaced.forEach(partition -> partition.takeFinished(listener));
         replaced.removeIf(PartitionBacklog::awaitsNothing);

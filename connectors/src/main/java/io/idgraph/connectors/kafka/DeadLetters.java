@@ -3,28 +3,31 @@ package io.idgraph.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.Result;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies refused records to the dead-letter topic, with headers that say why and from where. One that is too large for
  * that topic is cut until it fits.
  */
 final class DeadLetters {
+    private static final Logger LOG = LoggerFactory.getLogger(DeadLetters.class);
     private static final int UNCUT = Integer.MAX_VALUE;
     private static final String ORIGIN = "idgraph.topic";
     private static final String DESTINATION = "idgraph.dead-letter-topic";
@@ -40,13 +43,14 @@ final class DeadLetters {
         }
     }
 
-    private record Sent(Letter letter, Future<RecordMetadata> answer) {}
-
     private final Producer<byte[], byte[]> producer;
     private final String topic;
-    private final List<Sent> unconfirmed = new ArrayList<>();
+    private final Executor sender;
+    private final AtomicBoolean isWaiting = new AtomicBoolean();
 
-    DeadLetters(Producer<byte[], byte[]> producer, String topic) {
+    /** @param sender a thread that may block, as a send does while its topic cannot be reached */
+    DeadLetters(Producer<byte[], byte[]> producer, String topic, Executor sender) {
+        this.sender = sender;
         this.producer = producer;
         this.topic = topic;
     }
@@ -75,47 +79,45 @@ final class DeadLetters {
         }
     }
 
-    void add(ConsumerRecord<byte[], byte[]> refused, Result result) {
-        // Without its topic each send waits a minute and then fails, so the first failure must end the source.
-        if (send(new Letter(refused, result, UNCUT)).state() == Future.State.FAILED) {
-            confirm();
-        }
+    /** Completes once the brokers hold the letter, however long they are down. */
+    CompletableFuture<Void> add(ConsumerRecord<byte[], byte[]> refused, Result result) {
+        return deliver(new Letter(refused, result, UNCUT));
     }
 
-    /** Returns once the brokers hold every letter. */
-    void confirm() {
-        while (!unconfirmed.isEmpty()) {
-            producer.flush();
-            List<Sent> flushed = List.copyOf(unconfirmed);
-            unconfirmed.clear();
-            flushed.forEach(this::await);
-        }
+    private CompletableFuture<Void> deliver(Letter letter) {
+        return CompletableFuture.completedFuture(letter)
+                .thenComposeAsync(this::send, sender)
+                .exceptionallyCompose(failure ->
+                        deliver(nextAttempt(letter, Objects.requireNonNullElse(failure.getCause(), failure))));
     }
 
-    /** A flush need not wait for the parts of a batch that Kafka has split. */
-    private void await(Sent sent) {
-        try {
-            sent.answer().get();
-        } catch (ExecutionException e) {
-            sendShorter(sent.letter(), e.getCause());
-        } catch (InterruptedException e) {
-            throw new InterruptException(e);
-        }
+    private CompletableFuture<Void> send(Letter letter) {
+        var answer = new CompletableFuture<Void>();
+        var _ = producer.send(recordOf(letter), (_, failure) -> {
+            if (failure == null) {
+                isWaiting.set(false);
+                answer.complete(null);
+            } else {
+                answer.completeExceptionally(failure);
+            }
+        });
+        return answer;
     }
 
-    private void sendShorter(Letter failed, @Nullable Throwable failure) {
+    private Letter nextAttempt(Letter failed, Throwable failure) {
         boolean isTooLarge =
                 failure instanceof RecordTooLargeException || failure instanceof RecordBatchTooLargeException;
-        if (!isTooLarge || failed.bytesMax() == 0) {
+        if (isTooLarge && failed.bytesMax() > 0) {
+            return failed.shorter();
+        }
+        if (!(failure instanceof RetriableException)
+                || failure.getCause() instanceof UnknownTopicOrPartitionException) {
             throw new KafkaException("cannot write to " + topic, failure);
         }
-        var _ = send(failed.shorter());
-    }
-
-    private Future<RecordMetadata> send(Letter letter) {
-        Future<RecordMetadata> answer = producer.send(recordOf(letter));
-        unconfirmed.add(new Sent(letter, answer));
-        return answer;
+        if (!isWaiting.getAndSet(true)) {
+            LOG.warn("Dead letters wait for {}: {}", topic, failure.getMessage());
+        }
+        return failed;
     }
 
     private ProducerRecord<byte[], byte[]> recordOf(Letter letter) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +100,6 @@ final class Feed implements ConsumerRebalanceListener {
         Duration timeout = shares.bytes() > 0 ? POLL_WITH_RESULTS_DUE : IDLE_POLL;
         asMember(() -> pollAndSend(isCatchingUp ? Duration.ZERO : timeout));
         backlog.takeFinished(this::finished);
-        deadLetters.confirm();
         return Math.abs(clock.millis() - committedAt) >= COMMIT_MILLIS && commit();
     }
 
@@ -108,7 +109,6 @@ final class Feed implements ConsumerRebalanceListener {
             LockSupport.parkNanos(POLL_WITH_RESULTS_DUE.toNanos());
             backlog.takeFinished(this::finished);
         }
-        deadLetters.confirm();
         commit();
     }
 
@@ -185,13 +185,14 @@ final class Feed implements ConsumerRebalanceListener {
         });
     }
 
-    private void finished(ConsumerRecord<byte[], byte[]> record, Result result) {
+    private @Nullable CompletableFuture<Void> finished(ConsumerRecord<byte[], byte[]> record, Result result) {
         tally.add(result);
-        if (!result.isSaved()) {
-            deadLetters.add(record, result);
-            logFirst("record refused as " + result.reason(), record, ": " + result.message());
-        }
         result.ignored().forEach(value -> logFirst("value ignored as " + value.reason(), record, ""));
+        if (result.isSaved()) {
+            return null;
+        }
+        logFirst("record refused as " + result.reason(), record, ": " + result.message());
+        return deadLetters.add(record, result);
     }
 
     private void logFirst(String what, ConsumerRecord<byte[], byte[]> record, String detail) {

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -46,6 +48,8 @@ public final class KafkaSource {
     /** Runs until {@link #stop} or a failure, and tells {@code progress} after each commit. */
     public Tally run(Consumer<Tally> progress) {
         KafkaSettings.allowOAuthEndpointOf(settings.properties());
+        ExecutorService letterThread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("dead-letters").daemon().factory());
         try (var producer =
                         new KafkaProducer<>(settings.producer(), new ByteArraySerializer(), new ByteArraySerializer());
                 Admin admin = Admin.create(settings.admin());
@@ -53,7 +57,7 @@ public final class KafkaSource {
                         settings.rereader(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 var consumer = new KafkaConsumer<>(
                         settings.consumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-            DeadLetters deadLetters = new DeadLetters(producer, settings.deadLetterTopic());
+            DeadLetters deadLetters = new DeadLetters(producer, settings.deadLetterTopic(), letterThread);
             Positions positions = new Positions(
                     consumer,
                     TopicIds.askedOf(admin),
@@ -83,6 +87,9 @@ public final class KafkaSource {
                 feed.finish();
             } finally {
                 watcher.interrupt();
+                letterThread.shutdownNow();
+                // No offset has passed the letters that still wait.
+                producer.close(Duration.ZERO);
             }
             return feed.tally();
         }

@@ -23,12 +23,19 @@ import org.jspecify.annotations.Nullable;
  * that were left in Kafka for want of room. Such a tenant is <em>behind</em>, and only {@link #catchUp} passes on more of it.
  */
 final class PartitionBacklog {
-    private record Sent(ConsumerRecord<byte[], byte[]> record, long bytes, CompletableFuture<Result> result) {}
+    private record Sent<T>(ConsumerRecord<byte[], byte[]> record, long bytes, CompletableFuture<T> result) {}
+
+    interface Listener {
+        /** Gives the record's dead letter, if it gets one. */
+        @Nullable
+        CompletableFuture<Void> answered(ConsumerRecord<byte[], byte[]> record, Result result);
+    }
 
     private final Shares shares;
     private final Destination destination;
     private final ReadRecords read;
-    private final Map<String, Deque<Sent>> sent = new HashMap<>();
+    private final Map<String, Deque<Sent<Result>>> sent = new HashMap<>();
+    private final Map<String, Deque<Sent<Void>>> letters = new HashMap<>();
     private final Map<String, Long> behind = new HashMap<>();
 
     /** Every record before it has been offered. */
@@ -99,19 +106,32 @@ final class PartitionBacklog {
     }
 
     /** Passes on the results that are next for their tenants. Throws a failure. */
-    void takeFinished(BiConsumer<ConsumerRecord<byte[], byte[]>, Result> listener) {
-        sent.forEach((tenant, line) -> {
-            while (!line.isEmpty() && line.getFirst().result().isDone()) {
-                listener.accept(
-                        line.getFirst().record(), resultOf(line.getFirst().result()));
-                shares.release(tenant, line.removeFirst().bytes());
+    void takeFinished(Listener listener) {
+        takeDone(sent, (tenant, done) -> {
+            CompletableFuture<Void> letter =
+                    listener.answered(done.record(), done.result().join());
+            if (letter == null) {
+                shares.release(tenant, done.bytes());
+            } else {
+                letters.computeIfAbsent(tenant, _ -> new ArrayDeque<>())
+                        .add(new Sent<>(done.record(), done.bytes(), letter));
             }
         });
-        sent.values().removeIf(Deque::isEmpty);
+        takeDone(letters, (tenant, done) -> shares.release(tenant, done.bytes()));
+    }
+
+    private static <T> void takeDone(Map<String, Deque<Sent<T>>> lines, BiConsumer<String, Sent<T>> action) {
+        lines.forEach((tenant, line) -> {
+            while (!line.isEmpty() && line.getFirst().result().isDone()) {
+                requireSuccess(line.getFirst().result());
+                action.accept(tenant, line.removeFirst());
+            }
+        });
+        lines.values().removeIf(Deque::isEmpty);
     }
 
     boolean awaitsNothing() {
-        return sent.isEmpty();
+        return sent.isEmpty() && letters.isEmpty();
     }
 
     /** Null until something has been read. */
@@ -147,8 +167,10 @@ final class PartitionBacklog {
 
     private Map<String, Long> firstUnfinished() {
         Map<String, Long> firsts = new HashMap<>(behind);
-        sent.forEach(
-                (tenant, line) -> firsts.merge(tenant, line.getFirst().record().offset(), Math::min));
+        for (var lines : List.of(sent, letters)) {
+            lines.forEach((tenant, line) ->
+                    firsts.merge(tenant, line.getFirst().record().offset(), Math::min));
+        }
         return firsts;
     }
 
@@ -164,14 +186,14 @@ final class PartitionBacklog {
         var result = event == null
                 ? CompletableFuture.completedFuture(Framing.NOT_JSON)
                 : destination.add(tenant, record, event);
-        sent.computeIfAbsent(tenant, _ -> new ArrayDeque<>()).add(new Sent(record, bytes, result));
+        sent.computeIfAbsent(tenant, _ -> new ArrayDeque<>()).add(new Sent<>(record, bytes, result));
         return true;
     }
 
-    private static Result resultOf(CompletableFuture<Result> result) {
+    private static void requireSuccess(CompletableFuture<?> result) {
         if (result.state() == Future.State.FAILED && result.exceptionNow() instanceof RuntimeException e) {
             throw e;
         }
-        return result.join();
+        result.join();
     }
 }

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A broker loses the tail of a partition, and producers write past the source's position before it fetches again. */
 class CutLogTest extends FeedFixture {
@@ -99,6 +100,18 @@ class CutLogTest extends FeedFixture {
     void afterAnOffsetWithNoEpochAndARebalance() {
         startAtAnOffsetWithNoEpoch();
         kafka.rebalanceEagerly();
+
+        cutAndRefill();
+
+        assertThat(saved).contains("new5", "new24");
+    }
+
+    /** Kafka is then just as if the tool had set the offset after the cut, to skip those records. */
+    @Test
+    @ExpectedToFail(value = "the cut leaves no trace", withExceptions = AssertionError.class)
+    void afterAToolsOffsetAndBeforeTheFirstAssignment() {
+        kafka.produce(well, 10, "old");
+        kafka.offsets.put(well, new OffsetAndMetadata(10));
 
         cutAndRefill();
 

@@ -5,52 +5,68 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.Result;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.MockProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class DeadLettersTest {
-    private static final ConsumerRecord<byte[], byte[]> REFUSED =
-            new ConsumerRecord<>("events", 0, 0, new byte[0], new byte[1]);
+/** The records of "down" are refused, and the first one's letter is on its way. */
+class DeadLettersTest extends FeedFixture {
+    @Override
+    public CompletableFuture<Result> add(String tenant, ConsumerRecord<byte[], byte[]> record, byte[] event) {
+        return CompletableFuture.completedFuture(tenant.equals("down") ? Result.refused("no", "no") : SAVED);
+    }
 
-    /** Kafka splits a batch that is too large, and a flush need not wait for its parts. */
+    @BeforeEach
+    void refuseOne() {
+        kafka.produce(down, 1, "bad");
+        steps(3);
+    }
+
     @Test
-    void aLetterThatOutlastsTheFlushIsAwaited() {
-        var late = new CompletableFuture<RecordMetadata>() {
-            @Override
-            public RecordMetadata get() throws InterruptedException, ExecutionException {
-                complete(null);
-                return super.get();
-            }
-        };
-        DeadLetters letters = answering(late);
-        letters.add(REFUSED, Result.refused("no", "no"));
+    void noOffsetPassesALetterThatIsOnItsWay() {
+        assertThat(kafka.committed(down)).isZero();
 
-        letters.confirm();
+        letters.completeNext();
+        steps(2);
 
-        assertThat(late).isCompleted();
+        assertThat(kafka.committed(down)).isOne();
+    }
+
+    @Test
+    void anOutageOfTheirTopicIsWaitedOutAndStopsNobodyElse() {
+        letters.errorNext(new TimeoutException("the broker is down"));
+        kafka.produce(down, 2_000, LARGE);
+        steps(60);
+        kafka.produce(well, 1, "good");
+        steps(3);
+        assertThat(kafka.committed(well)).isOne();
+        assertThat(kafka.committed(down)).isZero();
+        assertThat(feed.heldBytes()).isLessThan(Shares.BYTES_MAX / 8);
+
+        for (int i = 0; i < 200; i++) {
+            letters.flush();
+            steps(1);
+        }
+
+        assertThat(letters.history()).hasSize(2 + 2_000);
+        assertThat(kafka.committed(down)).isEqualTo(1 + 2_000);
     }
 
     @Test
     void theFirstSendThatFindsNoTopicFails() {
-        DeadLetters letters = answering(CompletableFuture.failedFuture(new TimeoutException("no such topic")));
+        letters.errorNext(new TimeoutException("not in the metadata", new UnknownTopicOrPartitionException()));
 
-        assertThatThrownBy(() -> letters.add(REFUSED, Result.refused("no", "no")))
-                .hasMessage("cannot write to refused");
+        assertThatThrownBy(() -> steps(1)).hasMessage("cannot write to refused");
+        assertThat(kafka.committed(down)).isZero();
     }
 
-    private static DeadLetters answering(Future<RecordMetadata> answer) {
-        var producer = new MockProducer<byte[], byte[]>() {
-            @Override
-            public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
-                return answer;
-            }
-        };
-        return new DeadLetters(producer, "refused");
+    @Test
+    void soDoesOneThatIsDenied() {
+        letters.errorNext(new TopicAuthorizationException("refused"));
+
+        assertThatThrownBy(() -> steps(1)).hasMessage("cannot write to refused");
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Events of the topics named "down…" wait, as those of a tenant that is unavailable. */
@@ -24,6 +25,8 @@ abstract class FeedFixture implements Destination {
     /** Outlives a source, as the topic that keeps it does. */
     SeenTopics seenTopics = SeenTopics.inMemory();
 
+    final MockProducer<byte[], byte[]> letters =
+            new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
     final List<String> saved = new ArrayList<>();
     final List<CompletableFuture<Result>> waiting = new ArrayList<>();
     long waitingBytes;
@@ -51,7 +54,7 @@ abstract class FeedFixture implements Destination {
                 kafka.rereader(),
                 positions,
                 this,
-                new DeadLetters(new MockProducer<>(), "refused"),
+                new DeadLetters(letters, "refused", Runnable::run),
                 settings,
                 () -> now);
         kafka.subscribe(List.of("well", "down", "other"), feed);

@@ -59,8 +59,9 @@ class OthersDeadLettersTest extends FeedFixture {
 
     private static Headers headersOfALetter(String origin, String deadLetterTopic) {
         var producer = new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
-        new DeadLetters(producer, deadLetterTopic)
-                .add(new ConsumerRecord<>(origin, 0, 0, new byte[0], new byte[0]), Result.refused("forbidden", "no"));
+        new DeadLetters(producer, deadLetterTopic, Runnable::run)
+                .add(new ConsumerRecord<>(origin, 0, 0, new byte[0], new byte[0]), Result.refused("forbidden", "no"))
+                .join();
         return producer.history().getFirst().headers();
     }
 }
