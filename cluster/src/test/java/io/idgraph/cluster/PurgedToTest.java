@@ -18,12 +18,16 @@ import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever comes again, and whichever node is away, no file has values that the tenant calls purged. */
+@Tag("long")
 class PurgedToTest extends PurgeFixture {
     private static final Event ERASURE = operator(Op.ERASE, "request", 10, EMAIL);
     private static final List<Event> HERS = List.of(
@@ -167,6 +171,33 @@ class PurgedToTest extends PurgeFixture {
         }
         earlier.forEach(fixture.store()::lose);
         within(Duration.ofMinutes(4), () -> isPurgedEverywhere(shop, erasure));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cluster does not remember its former archives", withExceptions = AssertionError.class)
+    void soDoesOneAtAFormerUrl() {
+        TenantEntry shop = tenantWithAda(1);
+        archiveFor(Duration.ofMinutes(1));
+        cluster.world.await(
+                cluster.node("n0").backups().set("/next", OptionalLong.empty(), TimeLimit.NONE), CALL_MILLIS);
+        long erasure = eraseAda(shop);
+        cluster.world.runFor(Duration.ofMinutes(6).toMillis());
+        assertThat(isPurgedEverywhere(shop, erasure)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its recovery needs log objects that other tenants share",
+            withExceptions = AssertionError.class)
+    void aTenantThatIsSetAsideHoldsBackNoOther() {
+        archiveFor(Duration.ofMinutes(1));
+        TenantEntry neighbour = fixture.tenant("neighbour", 4);
+        writeOthers(neighbour);
+        fixture.snapshotAll();
+        setAside(neighbour);
+        TenantEntry shop = tenantWithAda(1);
+        long erasure = eraseAda(shop);
+        within(Duration.ofMinutes(8), () -> isPurgedEverywhere(shop, erasure));
     }
 
     private List<Refusal> refusalsOf(TenantEntry tenant) {
