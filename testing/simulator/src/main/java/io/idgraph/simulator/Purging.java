@@ -84,6 +84,7 @@ final class Purging {
         patience.eventually(() -> isStopped ? null : "no erasure is answered: " + cluster.ailment());
         // Nothing is purged while clocks disagree, or before the date that clocks which were ahead have given it.
         machines().forEach(machine -> machine.jumpWallClock(latestWallMillis - machine.wallMillis()));
+        cluster.destroyed().forEach(this::decommission);
         follow("the disks", TenantInfo::purgedTo, search -> search.on(machines()));
         // A disk that has gone back, or that was away without replicas, follows in its own time.
         patience.eventually(() -> {
@@ -106,6 +107,18 @@ final class Purging {
             }
             follow("the archive", TenantInfo::archivePurgedTo, search -> search.in(world.store(Cluster.ARCHIVE)));
         }
+    }
+
+    /** Only an operator knows that its disk will not come back. It may never have joined. */
+    private void decommission(String gone) {
+        operator.insist(
+                "the decommission of " + gone,
+                node -> node.administration()
+                        .cluster()
+                        .thenCompose(view -> view.nodes().stream()
+                                        .anyMatch(listed -> listed.id().equals(gone))
+                                ? node.administration().decommission(gone).thenAccept(_ -> {})
+                                : CompletableFuture.<Void>completedFuture(null)));
     }
 
     /** Searches each time that the tenant says that more is purged. */
