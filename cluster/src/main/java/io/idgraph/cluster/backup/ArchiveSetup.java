@@ -44,7 +44,7 @@ final class ArchiveSetup {
         });
     }
 
-    /** It begins again if another call came first, or the cluster could go back to a folder that it claimed earlier. */
+    /** It begins again if a call for something else came first, or the cluster could go back to a folder that it claimed earlier. */
     CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, boolean abandons, long deadline) {
         return context.directory().refresh(deadline).thenCompose(_ -> {
             BackupSetting old = context.catalog().setting();
@@ -60,9 +60,16 @@ final class ArchiveSetup {
                                 keep,
                                 cluster.orElseThrow(() -> new ServiceException(
                                         Failure.UNAVAILABLE, "the archive " + url + " did not answer in time")));
-                        return change(old, setting, abandons, deadline)
-                                .thenCompose(isSet ->
-                                        isSet ? completedFuture(setting) : set(url, keepMillis, abandons, deadline));
+                        return change(old, setting, abandons, deadline).thenCompose(isSet -> {
+                            BackupSetting now =
+                                    isSet ? setting : context.catalog().setting();
+                            boolean isWanted = isSet
+                                    || (!now.equals(old)
+                                            && now.writes()
+                                            && now.url().equals(url)
+                                            && now.keepMillis() == keep);
+                            return isWanted ? completedFuture(now) : set(url, keepMillis, abandons, deadline);
+                        });
                     });
         });
     }
