@@ -22,8 +22,12 @@ public final class IgnoredTimes {
 
     public void note(EventCursor link, End end) {
         if (link.ignoredTs() != Event.NONE_IGNORED) {
-            kept.addOp(hashOf(link.ignoredTs(), end.identifier()));
+            note(link.ignoredTs(), end.identifier());
         }
+    }
+
+    public void note(long ts, Identifier identifier) {
+        kept.addOp(hashOf(ts, identifier));
     }
 
     public boolean include(long ts, End a, End b) {

@@ -1,6 +1,7 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.IgnoredTimes;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -38,6 +39,9 @@ final class Barring {
         if (event.op() == Op.RELEASE && home.edition().isAtLeast(Edition.FIFTH) && namesErased(erasures, event)) {
             noteRedelivery(home, event);
             return all(event); // An operator's decision is no sign that the person has returned.
+        }
+        if (event.ignoredTs() != Event.NONE_IGNORED && home.edition().isAtLeast(Edition.FIFTH)) {
+            noteIgnoredTime(home, event);
         }
         int barred = leftOut | withCompany(event, ignoredBefore(home, event));
         // A suppressed person's new visits are no part of her erasure, which would else never count as purged.
@@ -78,6 +82,15 @@ final class Barring {
             outcomes.add(expired == leftOut ? Status.EXPIRED : Status.ERASED);
         }
         return anyCounts;
+    }
+
+    /** The link is left out for its erased identifiers, so nothing else would note its time for them. */
+    private static void noteIgnoredTime(Home home, EventCursor link) {
+        for (int i = 0; i < link.identifierCount(); i++) {
+            if (home.erasures().isErased(link.array(), link.identifierOffset(i))) {
+                new IgnoredTimes(home).note(link.ignoredTs(), link.identifier(i));
+            }
+        }
     }
 
     /** The erased ones for which the link has come before, when its time was too far ahead to count. No floor covers that. */

@@ -64,8 +64,11 @@ final class CurrentRules implements Rulebook {
             case UNBLOCK -> withBlocksListed(() -> unblock(event));
             case ERASE -> eraser().erase(event);
             case UNSUPPRESS -> {
-                event.event().identifiers().forEach(home.erasures()::unsuppress);
-                decision.outcomes().add(Status.APPLIED);
+                boolean liftedAll = true;
+                for (int i = 0; i < event.identifierCount(); i++) {
+                    liftedAll &= home.erasures().unsuppress(event.identifier(i), event.ts());
+                }
+                decision.outcomes().add(liftedAll ? Status.APPLIED : Status.STALE);
             }
             case CONCEAL -> {
                 claims.conceal(workspace.end(0), workspace.end(1));

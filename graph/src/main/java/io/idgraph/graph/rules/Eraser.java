@@ -16,6 +16,7 @@ import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.TaskList;
+import io.idgraph.graph.table.Fingerprint;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,7 @@ final class Eraser {
     private long ts;
     private boolean onlyNamed;
     private boolean suppresses;
+    private boolean datesSuppressions;
 
     Eraser(Decision decision, Remover remover, HeldPairs heldPairs) {
         this.decision = decision;
@@ -52,6 +54,9 @@ final class Eraser {
         ts = event.ts();
         onlyNamed = event.is(Flags.ONLY_NAMED);
         suppresses = event.is(Flags.SUPPRESS);
+        // A restore's erasure has its floor's time, and not its own.
+        datesSuppressions =
+                home.edition().isAtLeast(Edition.FIFTH) && !Fingerprint.isAt(event.array(), event.identifierOffset(0));
         heldPartners.clear();
         long removedBefore = home.counters().removedIdentifiers;
         List<End> ends = IntStream.range(0, workspace.endCount())
@@ -60,9 +65,7 @@ final class Eraser {
         named = ends.stream().filter(End::exists).toList();
         // A fingerprint is not what its member's pairs are stored under.
         named.forEach(end -> end.pointAtMember(end.draft(), end.member, home.edition()));
-        ends.stream()
-                .filter(end -> !end.exists())
-                .forEach(end -> home.erasures().erase(end.identifier(), ts, suppresses));
+        ends.stream().filter(end -> !end.exists()).forEach(end -> giveFloor(end.identifier(), ts, suppresses));
         if (onlyNamed) {
             steps.repeat(named.size(), i -> prepare(named.get(i)));
             steps.repeat(named.size(), i -> remover.remove(named.get(i)));
@@ -79,7 +82,7 @@ final class Eraser {
         boolean suppressed = suppresses && (target.kind.isPerson() || isNamed(target));
         Identifier identifier = target.identifier();
         long floor = Math.max(ts, lastSeen(target));
-        home.erasures().erase(identifier, floor, suppressed);
+        giveFloor(identifier, floor, suppressed);
         if (home.lookupCoverage().hasBegun()) {
             LookupEntry.remove(decision.slice(), lookupKeys.keyOf(identifier));
         }
@@ -106,6 +109,13 @@ final class Eraser {
         return isAssumed
                 ? Math.max(policy.upgradedAt(), Sightings.lastLink(target.profile(), target.member))
                 : Sightings.last(target.profile(), target.member);
+    }
+
+    private void giveFloor(Identifier identifier, long floor, boolean suppressed) {
+        home.erasures().erase(identifier, floor, suppressed);
+        if (suppressed && datesSuppressions) {
+            home.erasures().dateSuppression(identifier, ts);
+        }
     }
 
     private boolean isTarget(End end) {

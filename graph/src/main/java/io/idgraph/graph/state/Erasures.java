@@ -175,12 +175,35 @@ public final class Erasures {
         put(floor.after(counters.position, ts, floor.state()));
     }
 
-    public void unsuppress(Identifier identifier) {
+    /** The floor cannot tell when that was, since the links that it refuses raise it. */
+    public void dateSuppression(Identifier identifier, long ts) {
+        Fingerprint of = Fingerprint.of(table.keys(), identifier);
+        table.putPair(
+                of.key(),
+                nameOfSuppression(of),
+                new ByteWriter().zigzag(Math.max(ts, suppressedAt(of))).toBytes());
+    }
+
+    private long suppressedAt(Fingerprint of) {
+        byte[] stored = table.pair(of.key(), nameOfSuppression(of));
+        return stored == null ? Long.MIN_VALUE : new ByteReader(stored).zigzag();
+    }
+
+    /** Returns false if a newer suppression stays. One without a time, as a restore sends it, lifts any. */
+    public boolean unsuppress(Identifier identifier, long ts) {
         Floor floor = floorOf(identifier.packed(), 0);
         if (floor != null && floor.state() == Floor.State.SUPPRESSED) {
+            long since = suppressedAt(floor.of());
+            if (ts != 0 && ts < since) {
+                return false;
+            }
+            if (since != Long.MIN_VALUE) {
+                table.deletePair(floor.of().key(), nameOfSuppression(floor.of()));
+            }
             suppressed--;
             put(floor.after(counters.position, Marks.NONE, Floor.State.ERASED));
         }
+        return true;
     }
 
     /** For each identifier that becomes a member. */
@@ -293,6 +316,10 @@ public final class Erasures {
 
     private static byte[] nameOf(Fingerprint fingerprint) {
         return new ByteWriter(Long.BYTES).i64(fingerprint.digest()).toBytes();
+    }
+
+    private static byte[] nameOfSuppression(Fingerprint fingerprint) {
+        return Arrays.copyOf(nameOf(fingerprint), Long.BYTES + 2);
     }
 
     private static byte[] nameOfBlock(Fingerprint fingerprint) {

@@ -1,26 +1,25 @@
 package io.idgraph.testkit.model;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** For each erased identifier's key, the time up to which it is forgotten, and whether it is suppressed. */
 final class Floors {
     private final Map<String, Long> byKey = new HashMap<>();
-    private final Set<String> suppressed = new HashSet<>();
+    private final Map<String, Long> suppressed = new HashMap<>();
 
     void raise(String key, long ts) {
         byKey.merge(key, ts, Math::max);
     }
 
-    void suppress(String key) {
-        suppressed.add(key);
+    void suppress(String key, long ts) {
+        suppressed.merge(key, ts, Math::max);
     }
 
-    void unsuppress(String key) {
-        suppressed.remove(key);
+    /** Returns false if a newer suppression stays. */
+    boolean unsuppress(String key, long ts) {
+        return suppressed.computeIfPresent(key, (_, since) -> since > ts ? since : null) == null;
     }
 
     boolean has(String key) {
@@ -39,7 +38,7 @@ final class Floors {
         List<String> fresh = keys.stream()
                 .filter(key -> !cover(key, ts) && !horizons.cover(key, ts))
                 .toList();
-        List<String> refused = fresh.stream().filter(suppressed::contains).toList();
+        List<String> refused = fresh.stream().filter(suppressed::containsKey).toList();
         List<String> people = refused.stream().filter(Floors::isPerson).toList();
         (people.isEmpty() ? refused : people).forEach(key -> raise(key, ts));
         return fresh.stream()

@@ -226,8 +226,11 @@ public final class Model {
             case EXPIRE -> expire(event);
             case ERASE -> erase(event, keys);
             case UNSUPPRESS -> {
-                keys.forEach(floors::unsuppress);
-                yield Outcome.of(Status.APPLIED);
+                boolean liftedAll = true;
+                for (String key : keys) {
+                    liftedAll &= floors.unsuppress(key, event.ts() == 0 ? Long.MAX_VALUE : event.ts());
+                }
+                yield Outcome.of(liftedAll ? Status.APPLIED : Status.STALE);
             }
             case CONCEAL -> Outcome.of(Status.APPLIED);
             case DETACH -> {
@@ -304,8 +307,9 @@ public final class Model {
             });
         }
         if (event.suppress()) {
-            keys.forEach(floors::suppress);
-            targets.stream().filter(Member::isLoginOrEmail).forEach(target -> floors.suppress(target.key));
+            long since = event.isFromSystem() ? Long.MIN_VALUE : event.ts();
+            keys.forEach(key -> floors.suppress(key, since));
+            targets.stream().filter(Member::isLoginOrEmail).forEach(target -> floors.suppress(target.key, since));
         }
         remove(targets);
         targets.forEach(target -> spellings.forget(target.key));

@@ -1,0 +1,44 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.identifier;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static io.idgraph.graph.rules.LocalTenant.untimed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.result.Status;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LateEventsAfterErasureTest {
+    private static final long NOW = 1_767_225_600_000L;
+    private static final String ADA = "login:ada";
+
+    private LocalTenant tenant = new LocalTenant();
+
+    @Test
+    void aLinkWhoseTimeWasIgnoredAfterTheErasureDoesNotBringHerBackLater() {
+        long fast = NOW + 2 * Event.UNSURE_AHEAD_MILLIS_MAX;
+        tenant.apply(link(NOW, ADA, "cookie:c"), event(Op.ERASE, "e", NOW, ADA));
+
+        assertThat(tenant.status(untimed(fast, ADA, "cookie:new"))).isEqualTo(Status.ERASED);
+        assertThat(tenant.status(link(fast, ADA, "cookie:new"))).isEqualTo(Status.ERASED);
+        assertThat(tenant.status(link(NOW + 1, ADA))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void anUnsuppressMustBeAsNewAsTheSuppressionThoughNotAsTheFloor() {
+        tenant.apply(
+                link(NOW, ADA, "cookie:c"),
+                new Event(Op.ERASE, "e", NOW, List.of(identifier("cookie:c")), Flags.SUPPRESS));
+        tenant = tenant.restoredCopy();
+
+        assertThat(tenant.status(event(Op.UNSUPPRESS, "old", NOW - 1, ADA))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(link(NOW + 5, ADA))).isEqualTo(Status.ERASED);
+        assertThat(tenant.status(event(Op.UNSUPPRESS, "new", NOW, ADA))).isEqualTo(Status.APPLIED);
+        assertThat(tenant.status(link(NOW + 6, ADA))).isEqualTo(Status.APPLIED);
+    }
+}
