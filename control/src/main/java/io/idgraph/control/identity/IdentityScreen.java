@@ -62,7 +62,9 @@ public final class IdentityScreen implements PeerScreen {
         if (own == null) {
             return Objection.LATER;
         }
-        int level = Math.max(own.level(), theirs.provenLevel());
+        // Founders of two releases begin at the later one's oldest level.
+        boolean areFounding = own.directoryVersion() == 0 && theirs.directoryVersion() == 0;
+        int level = Math.max(own.level(), areFounding ? theirs.level() : theirs.provenLevel());
         if (!theirs.levels().contains(level)) {
             return new Objection(WRONG_RELEASE, "is refused: " + theirs.levels().whyNot("the cluster", level));
         }
