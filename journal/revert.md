@@ -39,9 +39,9 @@ Both exports then had exactly the right profiles, and nothing was held.
 
 `RevertTest` does the like on simulated time, with blocks, parts and cold files. All four of its seeds fail if either cut or parted pairs are not spared.
 
-## What is left
+## Since then
 
-A `part` does not mark the pairs that it holds, since a claim has no flag left. So `revert` spares each pair of a parted identifier that was held before the range, also if a wrong event has linked it.
+The log now says [until when a pair was linked](bugs/revert-spares-wrong-link.md), and a revert has its [welds](bugs/revert-welds-strangers.md) judged anew.
 
 ## Changed tests
 

@@ -60,6 +60,6 @@ public record LogEntry(
                 List.of());
     }
 
-    /** @param position of the entry that ended the pair's link, or 0 if it had none since it was last retracted */
+    /** The position is of the entry that ended the pair's link, or 0 if it had none since it was last retracted */
     public record LinkedUntil(List<String> pair, long position) {}
 }

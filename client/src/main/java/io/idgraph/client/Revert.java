@@ -74,7 +74,7 @@ public final class Revert {
         return plan(range, log, keptFrom, end, false);
     }
 
-    /** @param hashedEmails that field of the tenant's policy */
+    /** The same, with {@code hashed_emails} as the tenant's policy has it. */
     public static Revert plan(LogRange range, EffectiveLog log, long keptFrom, long end, boolean hashedEmails) {
         var revert = new Revert(range, new PairNames(hashedEmails));
         var reader = new RangeReader(log, keptFrom, end);

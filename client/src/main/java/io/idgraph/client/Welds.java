@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 final class Welds {
     private static final int SUSPECTS_KEPT_MAX = 10_000;
 
-    /** @param wasHeld whether the rules had held it, and nothing else is known to join its ends */
+    /** It {@code wasHeld} only if all its profile's links are known, so that it surely is one. */
     record Weld(List<String> pair, long position, boolean isWithin, boolean wasHeld) {}
 
     /** A profile that has an end of a retracted pair. */

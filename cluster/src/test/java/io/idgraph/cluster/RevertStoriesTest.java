@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevertStoriesTest {
     private static final String ADA = "login:ada";
@@ -191,6 +192,38 @@ class RevertStoriesTest {
 
         giveHerEmailToOthers(18);
         assertThat(graph.together(ADA, HERS)).isFalse();
+    }
+
+    @Test
+    void anIntroductionThatNeededAWrongPairIsUndone() {
+        graph.link(GOOD, "card:1", BROWSER);
+        long from = graph.link(BAD, ADA, "card:1");
+        graph.link(GOOD, EVE, BROWSER);
+        assertThat(graph.together("card:1", EVE)).isTrue();
+
+        revertFrom(from);
+
+        assertThat(graph.together("card:1", EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a retraction keeps no doubt", withExceptions = AssertionError.class)
+    void aHeldPairThatTheRangeLinkedIsStillInDoubtAtItsNextLink() {
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, ADA, EVE, "card:1");
+        graph.decide(GOOD, Op.UNLINK, ADA, HERS);
+        revertFrom(graph.confirm(BAD, EVE, "card:1"));
+
+        graph.link(GOOD, EVE, "card:1");
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "its entries do not say what a part held", withExceptions = AssertionError.class)
+    void halvesOfTheFourthEditionDoToo() {
+        use(Edition.FOURTH);
+        halvesKeepWhatTheWholeKeeps();
     }
 
     private long giveHerEmailToOthers(int logins) {

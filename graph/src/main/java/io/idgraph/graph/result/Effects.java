@@ -47,7 +47,7 @@ public final class Effects {
         }
     }
 
-    /** @param until with {@link Kind#LINKED_UNTIL}, the position that ended its link, or 0 if it had none since it came to stand */
+    /** With {@link Kind#LINKED_UNTIL} it has the position that ended the pair's link, or 0 if there was none. */
     public record Note(Kind kind, int first, int second, long until) {}
 
     /** The cursor is before its only event. */
