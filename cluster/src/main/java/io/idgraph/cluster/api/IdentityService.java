@@ -4,6 +4,7 @@ import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.RetractionPage;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
@@ -142,6 +143,9 @@ public interface IdentityService {
 
     /** The most recent, newest first. */
     CompletableFuture<List<Refusal>> refusals(TenantEntry tenant);
+
+    /** As many of their retracted pairs as a short search finds. Since level 2. */
+    CompletableFuture<RetractionPage> retractions(TenantEntry tenant, List<Identifier> ends, long atLeast);
 
     /** Every profile at one prefix. It holds memory on other nodes until it is closed or has lain idle. */
     interface Export {

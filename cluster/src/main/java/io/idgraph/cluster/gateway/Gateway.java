@@ -30,6 +30,7 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.RetractionPage;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
@@ -356,6 +357,13 @@ public final class Gateway {
         @Override
         public CompletableFuture<List<Refusal>> refusals(TenantEntry tenant) {
             return refusals.recent(tenant);
+        }
+
+        @Override
+        public CompletableFuture<RetractionPage> retractions(TenantEntry tenant, List<Identifier> ends, long atLeast) {
+            long until = loop.millis() + Math.min(RetractionWalk.MILLIS_MAX, (deadline() - loop.millis()) / 2);
+            return new RetractionWalk(loop, until, key -> read(tenant, Query.retractions(ends, key), atLeast))
+                    .after(RetractionPage.START);
         }
 
         private long deadline() {

@@ -12,7 +12,6 @@ import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.Response;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -20,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** All that a tenant keeps on one person. */
 record SubjectCalls(Tenants tenants, IntSupplier level) {
-    /** Well within a call's usual time limit. */
-    private static final long WALK_NANOS = Duration.ofSeconds(2).toNanos();
-
     /** @param retracted null while nodes of 0.5.0 may have to answer */
     private record Kept(Subject subject, @Nullable RetractionPage retracted) {}
 
@@ -52,20 +48,8 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
         }
         ProfileView profile = found.profile();
         List<Identifier> members = profile == null ? null : profile.members();
-        return new Walk(service, tenant, members == null ? List.of(asked) : members, found.asOf())
-                .after(RetractionPage.START, System.nanoTime() + WALK_NANOS)
+        return service.retractions(tenant, members == null ? List.of(asked) : members, found.asOf())
                 .thenApply(retracted -> new Kept(found, retracted));
-    }
-
-    private record Walk(IdentityService service, TenantEntry tenant, List<Identifier> ends, long atLeast) {
-        CompletableFuture<RetractionPage> after(RetractionPage found, long untilNanos) {
-            return found.isLast()
-                            || System.nanoTime() - untilNanos > 0
-                            || found.pairs().size() >= Subject.HELD_MAX
-                    ? CompletableFuture.completedFuture(found)
-                    : service.read(tenant, Query.retractions(ends, found.nextKey()), atLeast)
-                            .thenCompose(next -> after(found.followedBy(next), untilNanos));
-        }
     }
 
     private static Response answer(Kept kept) {
