@@ -70,6 +70,20 @@ class RevertStoriesTest {
     }
 
     @Test
+    void aWeldThatWasHeldForWhatItsCardGainedInABlockIsHeldAgain() {
+        graph.confirm(GOOD, EVE, "card:1");
+        graph.decide(GOOD, Op.BLOCK, EVE);
+        graph.link(GOOD, ADA, HERS, "card:1");
+        graph.decide(GOOD, Op.UNBLOCK, EVE);
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, EVE, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
     void aReleaseSinceIsNoWeld() {
         eveIsAdasGuest();
         long from = graph.confirm(BAD, ADA, EVE);

@@ -68,7 +68,8 @@ final class Cutter {
             if (claim != null && claim.is(Claim.CUT)) {
                 claims.hold(a, b, claim, claim.uncut());
             } else if (claim != null && !claim.isHeld()) {
-                holdAsShared(a, b);
+                // A linked pair has forgotten its blocks, and must not pass where a blocked one would not.
+                holdAsShared(a, b, true);
             }
         });
         retries.splitAndQueue();
@@ -105,7 +106,8 @@ final class Cutter {
             }
             // From the last, so that no removal moves the rest of a long list of neighbours.
             steps.repeat(
-                    members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
+                    members.size(),
+                    n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n)), false));
         });
         retries.splitAndPassOn();
         steps.once(() -> outcomes.add(Status.APPLIED));
@@ -155,9 +157,10 @@ final class Cutter {
         splitter.isolate(blocked);
     }
 
-    private void holdAsShared(End a, End b) {
+    private void holdAsShared(End a, End b, boolean asIfBlocked) {
         Claim linked = Objects.requireNonNull(claims.of(a, b));
-        claims.hold(a, b, linked, linked.partedBy(isFifth() ? home.position() : 0));
+        claims.hold(
+                a, b, linked, linked.partedBy(isFifth() ? home.position() : 0).with(Claim.DEFERRED, asIfBlocked));
         removeEdge(a, b);
     }
 

@@ -369,6 +369,7 @@ public final class Model {
                 .filter(claim -> claim != null && claim.isLinked())
                 .toList();
         links.forEach(link -> claims.hold(link, HoldReason.SHARED));
+        links.forEach(link -> link.deferred = true);
         repair.noteSplit(profiles.disconnect(links), position);
         return Outcome.of(Status.APPLIED);
     }
