@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.producer.MockProducer;
@@ -43,29 +44,38 @@ class DeposedBrokerTest {
         out.send(List.of(new ProducerRecord<>("map", 0, KEY, KEY), new ProducerRecord<>("map", 0, KEY, KEY)));
         out.commit();
 
-        assertThatThrownBy(() -> readFromABrokerWith(1)).isInstanceOf(RetriableException.class);
-        assertThat(readFromABrokerWith(2)).hasSize(2);
+        assertThatThrownBy(() -> readFromBrokersWith(1)).isInstanceOf(RetriableException.class);
+        assertThat(readFromBrokersWith(1, 1, 2)).hasSize(2);
     }
 
     @Test
     void aNewSinkFindsTheEndWithoutPublishingAnything() {
         out.probe("map", KEY);
 
-        assertThatThrownBy(() -> readFromABrokerWith(0)).isInstanceOf(RetriableException.class);
-        assertThat(readFromABrokerWith(1)).hasSize(1);
+        assertThatThrownBy(() -> readFromBrokersWith(0)).isInstanceOf(RetriableException.class);
+        assertThat(readFromBrokersWith(0, 1)).hasSize(1);
         assertThat(leader.history()).isEmpty();
     }
 
-    private List<byte[]> readFromABrokerWith(long records) {
+    /** The first gives the end. Each consumer meets the next, or else the last. */
+    private List<byte[]> readFromBrokersWith(long... records) {
+        var next = new AtomicInteger();
+        List<byte[]> keys = new ArrayList<>();
+        new TopicReader(
+                        _ -> Map.of(MAP, records[0]),
+                        _ -> consumerOf(records[Math.min(next.getAndIncrement(), records.length - 1)]),
+                        out)
+                .read("map", IsolationLevel.READ_UNCOMMITTED, (key, _) -> keys.add(key));
+        return keys;
+    }
+
+    private static MockConsumer<byte[], byte[]> consumerOf(long records) {
         var consumer = new MockConsumer<byte[], byte[]>("earliest");
         consumer.updateBeginningOffsets(Map.of(MAP, 0L));
         for (long offset = 0; offset < records; offset++) {
             var record = new ConsumerRecord<>("map", 0, offset, KEY, KEY);
             consumer.schedulePollTask(() -> consumer.addRecord(record));
         }
-        List<byte[]> keys = new ArrayList<>();
-        new TopicReader(_ -> Map.of(MAP, records), _ -> consumer, out)
-                .read("map", IsolationLevel.READ_UNCOMMITTED, (key, _) -> keys.add(key));
-        return keys;
+        return consumer;
     }
 }
