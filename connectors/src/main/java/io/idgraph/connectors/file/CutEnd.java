@@ -1,9 +1,9 @@
 package io.idgraph.connectors.file;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 
 /** Finds a file that was cut inside its last column, where login 1207 has become 12 and the row is otherwise whole. */
 final class CutEnd {
@@ -11,14 +11,14 @@ final class CutEnd {
             "the file ends without a line break, in an ID that is shorter than those above it; is it cut short?"
                     + " If it is whole, add a line break";
 
-    private static final int LENGTHS_KEPT = 100;
+    private static final int IDS_KEPT = 100;
 
     /** Of fewer, the last is too often the shortest by chance. */
-    private static final int LENGTHS_MIN = 20;
+    private static final int IDS_MIN = 20;
 
     private final TextFile file;
     private final boolean endsInIds;
-    private final Queue<Integer> lengths = new ArrayDeque<>();
+    private final Queue<String> above = new ArrayDeque<>();
 
     CutEnd(TextFile file, CsvHeader header) {
         this.file = file;
@@ -28,15 +28,23 @@ final class CutEnd {
 
     /** Takes each row in turn, with the line on which it ends. */
     boolean isAt(long line, List<String> cells) {
-        int length = cells.getLast().length();
-        if (!endsInIds || SpreadsheetCells.isMissing(cells.getLast())) {
+        String id = cells.getLast();
+        if (!endsInIds || SpreadsheetCells.isMissing(id)) {
             return false;
         }
-        boolean isCut = file.endsWithin(line) && lengths.size() >= LENGTHS_MIN && length < Collections.min(lengths);
-        lengths.add(length);
-        if (lengths.size() > LENGTHS_KEPT) {
-            lengths.remove();
+        boolean isCut = file.endsWithin(line) && above.size() >= IDS_MIN && isLikeTheirStart(id);
+        above.add(id);
+        if (above.size() > IDS_KEPT) {
+            above.remove();
         }
         return isCut;
+    }
+
+    private boolean isLikeTheirStart(String id) {
+        return above.stream().allMatch(other -> other.length() > id.length())
+                && IntStream.range(0, id.length())
+                        .allMatch(i -> above.stream()
+                                .anyMatch(other ->
+                                        Character.getType(other.charAt(i)) == Character.getType(id.charAt(i))));
     }
 }
