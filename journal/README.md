@@ -172,6 +172,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [promises-0.5.0](promises-0.5.0.md): each promise of 0.5.0, what checks it, and the verdict.
 - [promises-compared](promises-compared.md): the promises of 0.3.0 against those of 0.4.0.
 - [changed-tests](changed-tests.md): the tests that changed in 0.4.0.
+- [eased-tests](eased-tests.md): the tests that 0.5.0 eased or removed, and their demands now.
 - [old-cases](old-cases.md): old bug reports, run against 0.5.0.
 
 ## Model-labelled reviews of 0.5.0

@@ -7,6 +7,7 @@ import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.replication.Stall;
 import io.idgraph.simulated.Drive;
@@ -97,6 +98,47 @@ class GrownClusterLossTest extends GrownClusterFixture {
         cluster.world.runFor(20_000);
 
         assertThat(idOf(tenant, "cookie:after")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theirLateStartCostsNoWriteOfTheRestoredCluster(boolean areMarked) {
+        List<Drive.Image> backups = backUp();
+        int successor = grow();
+        cluster.moveHome(tenant, successor, List.of(successor));
+        restoreWithoutNewcomers(backups);
+        List<String> before = writeMany("before");
+
+        NEWCOMERS.stream().filter(_ -> areMarked).forEach(node -> mark(node, true));
+        NEWCOMERS.forEach(cluster::start);
+        for (int i = 0; i < MANY; i++) {
+            write(tenant, "cookie:during" + i);
+            cluster.world.runFor(250);
+        }
+        cluster.world.runFor(30_000);
+
+        assertThat(idsOfMany("before")).doesNotContainNull().isEqualTo(before);
+        assertThat(idsOfMany("during")).doesNotContainNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "to them it is a partition in which they have the majority",
+            withExceptions = AssertionError.class)
+    void nodesThatARestoreGaveUpAcknowledgeNothingThatItLacks() {
+        NEWCOMERS.forEach(cluster.world::addMachine);
+        cluster.world.network().isolate(others("n0"));
+        mark("n0", true);
+        NEWCOMERS.forEach(cluster::start);
+        cluster.start("n0");
+        cluster.world.runFor(20_000);
+        cluster.world.await(cluster.administration("n0").acceptLoss(others("n0")), TestCluster.CALL_MILLIS);
+        cluster.world.runFor(30_000);
+
+        var batch = EventBatch.of(List.of(TestCluster.link(1, "cookie:after")));
+        boolean isAcknowledged = cluster.failureOf("n1", service -> service.write(tenant, "", batch)) == null;
+
+        assertThat(idOf("n0", tenant, "cookie:after") != null).isEqualTo(isAcknowledged);
     }
 
     private void restoreWhileAListedSuccessorIsDown() {

@@ -23,6 +23,7 @@ import io.idgraph.rpc.ServiceException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -32,11 +33,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a tenant sends, it is refused while its neighbour still has room, and the tables keep to their limit. */
 class MemorySharesTest {
     private static final long MEMORY_BYTES = 100 << 20;
     private static final long SMALL_MEMORY_BYTES = 60 << 20;
+    private static final int COOKIES_PER_HUB = 80;
     private static final String HUB = "device:" + "~".repeat(500);
 
     @ParameterizedTest
@@ -100,24 +103,11 @@ class MemorySharesTest {
     void aRequestThatBlocksTooManyHubsIsRefusedWholeAndFewerAreTaken(int partitions) {
         var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
         TenantEntry greedy = cluster.put("greedy", partitions);
-        IntFunction<String> hub = number -> "device:" + number + "~".repeat(500);
-        int hubs = 300;
-        int cookiesEach = 80;
-        for (int number = 0; number < hubs; number++) {
-            cluster.write(
-                    "n0",
-                    greedy,
-                    IntStream.range(number * cookiesEach, (number + 1) * cookiesEach)
-                            .mapToObj(i -> link(1, hub.apply(i / cookiesEach), "cookie:" + i))
-                            .toArray(Event[]::new));
-        }
+        List<Event> blocks = growHubs(cluster, greedy);
 
-        List<Event> blocks = IntStream.range(0, hubs)
-                .mapToObj(number -> operator(Op.BLOCK, "b" + number, 2, hub.apply(number)))
-                .toList();
         assertThat(cluster.failureOf("n0", service -> service.write(greedy, "", EventBatch.of(blocks))))
                 .isEqualTo(Failure.OVERLOADED);
-        assertThat(sizeOfProfile(cluster, greedy, hub.apply(0))).isEqualTo(cookiesEach + 1);
+        assertThat(sizeOfProfile(cluster, greedy, hub(0))).isEqualTo(COOKIES_PER_HUB + 1);
 
         // All at once, so that no survey comes between them.
         List<CompletableFuture<Boolean>> saved = blocks.stream()
@@ -129,9 +119,9 @@ class MemorySharesTest {
         cluster.world.runFor(1_000);
 
         assertThat(saved).filteredOn(CompletableFuture::join).hasSizeGreaterThan(10);
-        for (int number = 0; number < hubs; number++) {
-            assertThat(sizeOfProfile(cluster, greedy, hub.apply(number)))
-                    .isEqualTo(saved.get(number).join() ? 1 : cookiesEach + 1);
+        for (int number = 0; number < blocks.size(); number++) {
+            assertThat(sizeOfProfile(cluster, greedy, hub(number)))
+                    .isEqualTo(saved.get(number).join() ? 1 : COOKIES_PER_HUB + 1);
         }
         assertThat(graphBytes(cluster)).isLessThan((20 << 20) / 5 * 4);
     }
@@ -139,10 +129,7 @@ class MemorySharesTest {
     @Test
     void aBlockIsRefusedOnANodeThatNeighboursHaveFilledSince() {
         var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
-        TenantEntry greedy = withLargestStar(cluster);
-        for (String neighbour : List.of("first", "second")) {
-            sendUntilRefused(cluster, cluster.put(neighbour, 1), 250, number -> link(1, cookie(number)));
-        }
+        TenantEntry greedy = withStarAmongFullNeighbours(cluster);
 
         assertOnlyTheHubsBlockIsRefused(cluster, greedy);
     }
@@ -150,11 +137,53 @@ class MemorySharesTest {
     @Test
     void andInATenantThatHasSpreadSince() {
         var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
-        TenantEntry greedy = withLargestStar(cluster);
-        cluster.call("n0", service -> service.putTenant("greedy", new PolicyChange(null, null, null, null, null, 4)));
-        cluster.world.runFor(30_000);
+        TenantEntry greedy = withStarAndThenSpread(cluster);
 
         assertOnlyTheHubsBlockIsRefused(cluster, greedy);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a hub is weighed only four times a second", withExceptions = AssertionError.class)
+    void aStarThatGrewInOneBurstCanBeBlocked() {
+        assertNeighbourWritesAfterBlockOfStar(0, null);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the tenant's own links leave room", withExceptions = CompletionException.class)
+    void soCanOneOnANodeThatNeighboursHaveFilledSince() {
+        var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+
+        assertBlockOfStarFits(cluster, withStarAmongFullNeighbours(cluster));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a spread tenant's block needs three times the room",
+            withExceptions = CompletionException.class)
+    void andOneInATenantThatHasSpreadSince() {
+        var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+
+        assertBlockOfStarFits(cluster, withStarAndThenSpread(cluster));
+    }
+
+    @Test
+    @ExpectedToFail(value = "links leave room for only one block", withExceptions = CompletionException.class)
+    void soCanVeryManyHubsInOneRequest() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry greedy = cluster.put("greedy", 1);
+
+        cluster.write("n0", greedy, growHubs(cluster, greedy).toArray(Event[]::new));
+        cluster.world.runFor(1_000);
+
+        assertThat(graphBytes(cluster)).isLessThan((20 << 20) / 5 * 4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the nodes would hold it twice", withExceptions = CompletionException.class)
+    void aTenantThatFitsItsNodesCanBeRecoveredWithoutAnArchive() {
+        var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+
+        assertThat(cluster.recover(fullAndSetAside(cluster), false).done()).isTrue();
     }
 
     @Test
@@ -291,6 +320,46 @@ class MemorySharesTest {
         liftSizeCap(cluster, "greedy");
         sendUntilRefused(cluster, greedy, 250, i -> link(1, HUB, cookie(i)));
         return greedy;
+    }
+
+    private static TenantEntry withStarAmongFullNeighbours(TestCluster cluster) {
+        TenantEntry greedy = withLargestStar(cluster);
+        for (String neighbour : List.of("first", "second")) {
+            sendUntilRefused(cluster, cluster.put(neighbour, 1), 250, number -> link(1, cookie(number)));
+        }
+        return greedy;
+    }
+
+    private static TenantEntry withStarAndThenSpread(TestCluster cluster) {
+        TenantEntry greedy = withLargestStar(cluster);
+        cluster.call("n0", service -> service.putTenant("greedy", new PolicyChange(null, null, null, null, null, 4)));
+        cluster.world.runFor(30_000);
+        return greedy;
+    }
+
+    /** Gives a block for each. */
+    private static List<Event> growHubs(TestCluster cluster, TenantEntry greedy) {
+        int hubs = 300;
+        for (int number = 0; number < hubs; number++) {
+            cluster.write(
+                    "n0",
+                    greedy,
+                    IntStream.range(number * COOKIES_PER_HUB, (number + 1) * COOKIES_PER_HUB)
+                            .mapToObj(i -> link(1, hub(i / COOKIES_PER_HUB), "cookie:" + i))
+                            .toArray(Event[]::new));
+        }
+
+        return IntStream.range(0, hubs)
+                .mapToObj(number -> operator(Op.BLOCK, "b" + number, 2, hub(number)))
+                .toList();
+    }
+
+    private static String hub(int number) {
+        return "device:" + number + "~".repeat(500);
+    }
+
+    private static void assertBlockOfStarFits(TestCluster cluster, TenantEntry tenant) {
+        assertThat(peakWhile(cluster, tenant, operator(Op.BLOCK, "b", 2, HUB))).isLessThan(SMALL_MEMORY_BYTES / 5 * 4);
     }
 
     private static void assertOnlyTheHubsBlockIsRefused(TestCluster cluster, TenantEntry tenant) {

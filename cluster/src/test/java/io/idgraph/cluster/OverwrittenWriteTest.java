@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader dies with Bob's write, the others give its position to Alice, and then the shard goes back. */
 class OverwrittenWriteTest extends LossFixture {
@@ -47,6 +48,12 @@ class OverwrittenWriteTest extends LossFixture {
         }
 
         assertBobTakesNoIdOfAlice((_, snapshots) -> rebootOn(snapshots));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the write may as well have been acknowledged", withExceptions = AssertionError.class)
+    void norAPosition() {
+        assertFeedsAreGone(tenant, assertBobTakesNoIdOfAlice((_, snapshots) -> rebootOn(snapshots)));
     }
 
     @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is revoked after a backup, which is then restored. */
 class RestoredKeysTest extends LossFixture {
@@ -60,6 +61,46 @@ class RestoredKeysTest extends LossFixture {
     @Test
     void aRevocationThatAnyRestoredNodeKnowsOfHolds() {
         restore(backUpAndRevoke(), List.of("n0", "n1"), true);
+
+        assertAnswer(REVOKED, Failure.NOT_FOUND);
+    }
+
+    @Test
+    void aSecondRestoreTakesNoKeyWithoutTheNodeThatWentOnInTheFirst() {
+        List<Drive.Image> withoutKey = backUp();
+        KeyHash later = KeyHash.of("a later key");
+        ask(admin -> admin.createKey("t", later, KeyScope.READ, ""));
+        List<Drive.Image> withKey = backUp();
+        ask(admin -> admin.revokeKey("t", later.id()));
+
+        restore(withoutKey, others("n2"), true);
+        restore(withKey, others("n2"), true);
+
+        assertAnswer(later, Failure.UNAVAILABLE);
+        assertThat(cluster.node("n0").problems().toString()).contains("restore_waits", "--gone n2");
+    }
+
+    @Test
+    void aRevocationAfterTwoRestoresOfOneBackupReachesEveryNode() {
+        List<Drive.Image> backups = backUp();
+        for (int round = 0; round < 2; round++) {
+            for (int i = 0; i < 10; i++) {
+                KeyHash lost = KeyHash.of(round + " " + i);
+                ask(admin -> admin.createKey("t", lost, KeyScope.READ, ""));
+            }
+            cluster.world.runFor(2_000);
+            restore(backups, round == 0 ? others("n2") : NODES, true);
+        }
+
+        revoke();
+
+        assertAnswer(REVOKED, Failure.NOT_FOUND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no disk is left that knows of the revocation", withExceptions = AssertionError.class)
+    void aRevocationHoldsThoughEveryNodeGoesBackAndKeepsItsKeys() {
+        restore(backUpAndRevoke(), NODES, true);
 
         assertAnswer(REVOKED, Failure.NOT_FOUND);
     }

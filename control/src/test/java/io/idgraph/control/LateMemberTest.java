@@ -11,6 +11,7 @@ import io.idgraph.simulated.World;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founders of a cluster of six come back without proof, and the other three are late. */
 class LateMemberTest {
@@ -32,6 +33,16 @@ class LateMemberTest {
         assertThat(ledBy(LATE))
                 .doesNotHaveDuplicates()
                 .hasSizeGreaterThanOrEqualTo(cluster.awaitServing(LATE).shards().size());
+    }
+
+    @Test
+    @ExpectedToFail(value = "they look like disks after a power loss", withExceptions = AssertionError.class)
+    void unmarkedOnesLeadNoGroupThatHasMoved() {
+        moveEverythingAndRestoreTheFounders();
+
+        FOUNDERS.forEach(cluster::start);
+
+        assertThat(world.runUntil(() -> !ledBy(FOUNDERS).isEmpty(), 60_000)).isFalse();
     }
 
     @Test

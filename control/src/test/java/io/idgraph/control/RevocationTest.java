@@ -149,6 +149,16 @@ class RevocationTest {
     }
 
     @Test
+    void norTwoThatMayShareAShard() {
+        start(1, 5);
+        world.network().isolate(List.of("n3", "n4"));
+        List.of("n3", "n4").forEach(node -> cluster.ask("n0", admin -> admin.decommission(node)));
+        world.runFor(60_000);
+
+        assertThat(revoke()).containsExactly("n3", "n4");
+    }
+
+    @Test
     void norOneThatWakesAndHearsNobody() {
         start(1, 4);
         world.machine("n3").pause();

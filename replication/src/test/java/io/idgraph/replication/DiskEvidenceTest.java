@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What shows that a disk went back is kept and used, and what does not is not held against it. */
 class DiskEvidenceTest {
@@ -141,6 +142,19 @@ class DiskEvidenceTest {
 
             assertThat(cluster.stalls()).isEmpty();
             cluster.write(1);
+        }
+    }
+
+    /** It takes several seeds, since a disk that is taken for old may heal before the other is. */
+    @Test
+    @ExpectedToFail(value = "a run under a fast clock passes for a later one", withExceptions = AssertionError.class)
+    void norAreTheyWithoutARestore() {
+        for (int seed = 0; seed < 20; seed++) {
+            sendBAndCBackFromLaterRuns(seed, DAY_MILLIS, false);
+            ABC.forEach(cluster::start);
+            cluster.world.runFor(20_000);
+
+            assertThat(cluster.stalls()).isEmpty();
         }
     }
 

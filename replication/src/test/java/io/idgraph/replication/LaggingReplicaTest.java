@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restarted replica that stores entries as they come, and is far from having applied them. */
 class LaggingReplicaTest {
@@ -76,6 +77,17 @@ class LaggingReplicaTest {
             assertThat(cluster.group("b", 0).stalenessMillis()).isLessThan(30_000);
             assertThat(cluster.group("a", 0).laggards()).isEmpty();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "waiting for it would let one machine slow all its shards",
+            withExceptions = AssertionError.class)
+    void orIfNoNodeCouldReplaceIt() {
+        TestCluster cluster = withSlowB(1_000);
+        writeTwiceASecond(cluster, 90);
+
+        assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
     }
 
     @Test

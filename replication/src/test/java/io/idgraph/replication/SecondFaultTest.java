@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that a group survives one at a time, and that stop it once they add up. */
 class SecondFaultTest {
@@ -19,6 +20,21 @@ class SecondFaultTest {
         cluster.stop("b");
         cluster.machine("b").losePower();
         cluster.world.runFor(5_000);
+        cluster.start("b");
+
+        cluster.write(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a disk that lost power looks like a restored snapshot",
+            withExceptions = AssertionError.class)
+    void soItDoesAfterOneOfThemLosesPower() {
+        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+        cluster.machine("c").kill();
+        cluster.machine("b").losePower();
+        cluster.world.runFor(5_000);
+
         cluster.start("b");
 
         cluster.write(1);

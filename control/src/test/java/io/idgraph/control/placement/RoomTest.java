@@ -188,6 +188,20 @@ class RoomTest {
         assertThat(cluster.problems()).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(value = "no zone is given up for room", withExceptions = AssertionError.class)
+    void theOnlyNodeOfAZoneTakesWhatItHasRoomFor() {
+        cluster.addNodes(6, 1, "a", "b").addNodes(1, 1, "c").settle();
+        cluster.addTenants(21);
+        for (int step = 1; step <= 20; step++) {
+            for (int i = 0; i < 21; i++) {
+                cluster.tenantBytes.put("t" + i, step * 0.0025 * NODE_BYTES);
+            }
+            cluster.settle();
+            assertThat(fullest()).isLessThan(0.64);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "4, false", "4, true"})
     void whatANodeHasAcceptedFitsOnItsSuccessor(int shards, boolean killed) {

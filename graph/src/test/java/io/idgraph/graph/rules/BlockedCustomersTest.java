@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block hands a customer to nobody, and yet frees a placeholder's visitors. */
 class BlockedCustomersTest extends BlockStory {
@@ -176,6 +177,52 @@ class BlockedCustomersTest extends BlockStory {
         tenant.apply(link(51, LOGIN, PHONE));
 
         assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "her own first sign-in looks the same", withExceptions = AssertionError.class)
+    void aStrangerWithTheFirstClaimDoesNotLinkByAnotherPair() {
+        signInWhileHerEmailIsBlocked("login:bob");
+
+        tenant.apply(link(51, "login:bob", PHONE));
+
+        assertThat(tenant.together("login:bob", EMAIL)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "by default a browser joins no two pieces of a person",
+            withExceptions = AssertionError.class)
+    void aVisitorWhoGaveAPlaceholderHerPhoneJoinsHerOwnLogin() {
+        tenant.apply(link(1, "login:guest", PHONE, TABLET));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.apply(link(2, LOGIN, TABLET));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "by default a browser joins no two pieces of a person",
+            withExceptions = AssertionError.class)
+    void theFewVisitorsOfABlockedPlaceholderJoinTheirOwnLoginsToo() {
+        tenant.apply(link(1, "login:guest", TABLET), link(1, "login:guest", "cookie:other"));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.apply(link(2, PHONE, TABLET), link(3, LOGIN, TABLET));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void herFirstEmailDuringTheBlockOfHerLoginKeepsItsPlace() {
+        tenant.apply(link(1, LOGIN, PHONE, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, EMAIL, TABLET));
+        rejoin(LOGIN);
+
+        assertThat(tenant.status(link(3, FRIEND, TABLET))).isEqualTo(Status.HELD);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockedTownTest {
     @Test
@@ -40,6 +41,14 @@ class BlockedTownTest {
 
         assertThat(score.merged()).isZero();
         assertThat(score.split()).isLessThanOrEqualTo(score.people() * 44 / 100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a browser ties their identifiers together", withExceptions = AssertionError.class)
+    void onlyAFewStaySplitByDefaultToo() {
+        Score score = score(PolicyChange.NONE, 10, town -> town.placeholder(400));
+
+        assertThat(score.split()).isLessThanOrEqualTo(10 * 12);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that strangers share, and that are not stopped in time. */
 class UnnoticedHubsTest {
@@ -48,6 +49,25 @@ class UnnoticedHubsTest {
         assertThat(tenant.repair()).isEmpty();
 
         tenant.apply(LocalTenant.event(Op.BLOCK, "b", START, "email:till@example.com"));
+
+        assertThat(tenant.together("cookie:guest0", "cookie:guest1")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a hash does not show its mailbox", withExceptions = AssertionError.class)
+    void theHashOfAFillerIsLeftOutOfLinksAtAnyDomain() {
+        String filler = "email:noemail@corner-shop.com";
+
+        assertThat(linkFlaw(Identifiers.hashed(filler))).isEqualTo(linkFlaw(filler));
+    }
+
+    @Test
+    @ExpectedToFail(value = "looks like one person who gathers cookies", withExceptions = AssertionError.class)
+    void anEmailThatAFewStrangersADayGiveIsBlocked() {
+        for (int guest = 0; guest < 1500; guest++) {
+            tenant.apply(link(START + guest * DAY / 8, "email:till@example.com", "cookie:guest" + guest));
+        }
+        tenant.repair();
 
         assertThat(tenant.together("cookie:guest0", "cookie:guest1")).isFalse();
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
     private static final int ROOM = 32_000;
@@ -134,6 +135,21 @@ class MemoryBudgetTest {
         batch.growTo(2_500);
 
         assertThat(gaveWay).containsExactly(5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "behind one proxy nothing tells a sender from a stranger before its key has come",
+            withExceptions = HttpError.class)
+    void strangersFromTheSendersAddressLeaveRoomForABatchWithItsKeyInTheBody() {
+        for (int i = 0; i < 7; i++) {
+            budget.lease(KEYLESS, Rank.KEYLESS, 2_000).giveWayBy(() -> true);
+        }
+        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+
+        budget.lease(KEYLESS, Rank.KEYLESS, 1_000);
+
+        assertThat(budget.usedBytes()).isLessThanOrEqualTo(ROOM / 2);
     }
 
     /** Behind one proxy nothing tells a sender from a stranger before its key has come, so the key goes in the path. */
