@@ -151,6 +151,10 @@ class RevertStoriesTest {
 
     @Test
     void halvesKeepWhatTheWholeKeeps() {
+        checkHalves();
+    }
+
+    private void checkHalves() {
         adaIsIntroduced();
         long first = graph.link(BAD, EVE, BROWSER);
         long last = graph.link(BAD, ADA, HERS, BROWSER);
@@ -237,7 +241,7 @@ class RevertStoriesTest {
     @ExpectedToFail(value = "its entries do not say what a part held", withExceptions = AssertionError.class)
     void halvesOfTheFourthEditionDoToo() {
         use(Edition.FOURTH);
-        halvesKeepWhatTheWholeKeeps();
+        checkHalves();
     }
 
     private long giveHerEmailToOthers(int logins) {
