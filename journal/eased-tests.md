@@ -81,8 +81,12 @@ makes the same kind of mistake. `waiting-write-set-passes-for-logged` came and w
 | Lets `recover --yes` drop writes that were acknowledged after the disks died | Yes, and only after an exact recovery was refused. Those writes are lost all the same |
 | Decommissions destroyed nodes before a purge | Yes |
 | Vouches for disks that were not rolled back, and names destroyed nodes as gone | Yes, in steps 1 and 2 |
-| Empties a founder's disk that went back to before its first start | **No.** The manual says only to start the node, though the peers' refusal says to empty it. The operator still does so, without looking for that refusal. † `FounderRollbackTest.itCatchesUpAlone` has the demand |
+| Empties a founder's disk that went back to before its first start | The manual says only to start the node, and to follow the problems that are listed. The operator emptied it unprompted, and now waits for the peers' refusal, which says to. † `FounderRollbackTest.itCatchesUpAlone` has the demand |
 | `backups` demands that a finished restore of one tenant refuses its repeat | Yes: it never replaces a tenant, and the copy must still be exact |
+
+With that rollback forced at the start of 24 seeds, 23 passed, and the operator emptied 20 disks. In the other, the refused
+founder's file `cluster` was damaged before the operator came. It learned the right cluster from its seeds, which
+`IdentityWatch` counts as a change that nobody asked for. That check was left as it is.
 
 ## Upgrades
 

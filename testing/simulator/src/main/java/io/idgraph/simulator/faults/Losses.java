@@ -92,9 +92,21 @@ final class Losses {
         return () -> {
             restartWith(node, "the old copy", drive -> drive.restore(image, sameIdentities));
             if (foundsAgain) {
-                later(OPERATOR_MILLIS, () -> replaceDisk(node, "an empty disk", Drive::wipe));
+                emptyOnceRefused(node);
             }
         };
+    }
+
+    /** An operator knows only what the nodes say. Unless they refuse the disk, the cluster must heal alone. */
+    private void emptyOnceRefused(SimulatedNode node) {
+        later(OPERATOR_MILLIS, () -> {});
+        world.network().watchObjections(objection -> {
+            if (node.equals(victim) && objection.reason().contains("has the data of another cluster")) {
+                world.network().watchObjections(_ -> {});
+                observer.count("a refused founder was emptied", 1);
+                later(OPERATOR_MILLIS, () -> replaceDisk(node, "an empty disk", Drive::wipe));
+            }
+        });
     }
 
     /** The stop may be cut short at any step. The snapshot has the parting word, if one was saved. */
