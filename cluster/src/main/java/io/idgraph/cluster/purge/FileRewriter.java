@@ -101,7 +101,7 @@ public final class FileRewriter {
         this.scratch = scratch;
     }
 
-    /** @param forget drops what this node has of a tenant's events outside its shards */
+    /** A wave has {@code forget} drop what this node has of a tenant's events outside its shards. */
     public void start(Calls calls, IntConsumer forget) {
         load();
         calls.serve(Method.PURGE_NODE, (_, in) -> {

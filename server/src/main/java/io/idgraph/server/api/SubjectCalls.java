@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All that a tenant keeps on one person. */
 record SubjectCalls(Tenants tenants, IntSupplier level) {
-    /** @param retracted null while nodes of 0.5.0 may have to answer */
+    /** The retractions are null while nodes of 0.5.0 may have to answer. */
     private record Kept(Subject subject, @Nullable RetractionPage retracted) {}
 
     List<Route> routes() {
