@@ -29,7 +29,7 @@ class SameVerdictTest {
     private static final List<String> BRAND_COLUMNS =
             List.of("brand", "company_id", "account_id", "Store No", "Store #", "src_system");
 
-    private record Line(String brand, String login, String email, String own) {}
+    record Line(String brand, String login, String email, String own) {}
 
     private enum Format {
         CSV,
@@ -37,7 +37,7 @@ class SameVerdictTest {
         SEGMENT
     }
 
-    private enum Table {
+    enum Table {
         CUSTOMERS(""),
         ORDERS_AT_BRANCHES(""),
         A_FEW_WHO_MOVED(""),
