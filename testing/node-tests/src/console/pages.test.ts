@@ -27,7 +27,7 @@ test("a held pair says so once other links join its ends, until they part", asyn
 
 test("held pairs are listed even when lookups are refused", async (context) => {
   const { tab } = await withLinks(context, "read", [...ADA, ["login:eve", "cookie:c1"]]);
-  await tab.page.route("**/resolve", (route) => route.fulfill({ status: 429, json: { error: "over_quota" } }));
+  await tab.page.route("**/resolve*", (route) => route.fulfill({ status: 429, json: { error: "over_quota" } }));
   await tab.open("Held links");
   await tab.sees("Other links may have joined some");
   assert.match((await tab.rows("Held pairs")).join(), /login:eve.*too many of one type/s);

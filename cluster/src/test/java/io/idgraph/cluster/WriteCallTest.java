@@ -104,9 +104,10 @@ class WriteCallTest {
             return true;
         });
         sendTenAMillisecondFor(1_000);
-        // There are 200 beats and 21 collectors' ticks. A call that comes in the very millisecond of a tick gets a
+        // There are 200 beats and 10 or 11 collectors' ticks. A call that comes in the very millisecond of a tick gets
+        // a
         // second entry.
-        assertThat(appends.stream().mapToInt(entries -> entries).sum()).isBetween(20, 2 * 21);
+        assertThat(appends.stream().mapToInt(entries -> entries).sum()).isBetween(10, 2 * 11);
 
         cluster.world.runFor(5_000);
         CompletableFuture<Outcomes> lone = send(1, CALL_MILLIS, whole).getFirst();

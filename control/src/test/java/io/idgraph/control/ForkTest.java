@@ -209,6 +209,8 @@ class ForkTest {
         World world = cluster.world;
         cluster.up(4).ensureTenant("n0", "later", 1);
         world.runFor(5_000);
+        assertThat(world.runUntil(() -> !cluster.replicas("n3").copies().isEmpty(), 10_000))
+                .isTrue();
         world.machine("n3").kill();
         world.runFor(90_000);
         mishap.run();

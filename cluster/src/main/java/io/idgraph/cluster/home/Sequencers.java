@@ -5,6 +5,7 @@ import io.idgraph.cluster.admission.IdentifierQuotas;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.LoadReport;
+import io.idgraph.cluster.shard.News;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
@@ -206,7 +207,7 @@ public final class Sequencers {
     private static void screen(Term term, int id) {
         TenantReplica tenant = term.shard.tenantInAnyState(id);
         Sequencer known = term.sequencers.get(id);
-        if (tenant == null || tenant.takeNews() == TenantReplica.News.OTHER || known == null || known.hasChores()) {
+        if (tenant == null || tenant.takeNews() == News.OTHER || known == null || known.hasChores()) {
             term.due.add(id);
         } else {
             known.wasUsed = true;

@@ -493,11 +493,4 @@ public final class TenantReplica extends WorkScheduler.Worker {
         waiters.close();
         jobs.park(why);
     }
-
-    /** What a replica has run, least first. */
-    public enum News {
-        NONE,
-        EVENTS,
-        OTHER
-    }
 }

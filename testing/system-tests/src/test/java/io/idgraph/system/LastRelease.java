@@ -3,10 +3,12 @@ package io.idgraph.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.control.api.Levels;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 
 /** Release 0.5.0, built unchanged from this repository's history. */
 final class LastRelease {
@@ -27,6 +29,14 @@ final class LastRelease {
                     .isTrue();
         }
         return Release.of(Levels.OF_THIS_RELEASE.oldest(), jars + "/*", directory);
+    }
+
+    /** Only its own checker knows its rules, which hold until an upgrade is finalized. */
+    static void check(LocalCluster cluster, int seconds) throws IOException, InterruptedException {
+        String urls = cluster.urls().stream().map(Object::toString).collect(Collectors.joining(","));
+        boolean passed = succeeds("./idgraph check --url %s --key=%s --clients 2 --seconds %d"
+                .formatted(urls, cluster.adminKey(), seconds));
+        assertThat(passed).as(Files.readString(LOG)).isTrue();
     }
 
     private static boolean succeeds(String script) throws IOException, InterruptedException {

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,20 +74,35 @@ class RollingUpgradeTest {
     }
 
     @Test
-    void aClusterGoesForwardBackAndForwardForGoodWithNoFailedCall() throws Exception {
+    void aClusterGoesForwardBackAndForwardForGoodWithNoFailedCall() throws Throwable {
         start(Release.THIS, NextRelease.build(directory.resolve("next")));
 
-        goForwardBackAndForward(() -> {});
+        underApplications(() -> underChecker(() -> {
+            goForwardBackAndForward(() -> {});
+            finalizeUpgrade();
+            for (int node : List.of(0, 1, 2)) {
+                await(() -> logOf(node).contains(NextRelease.NEW_FORMAT_APPLIED));
+            }
+            tryToGoBack();
+        }));
     }
 
     @Test
-    void soDoesOneOfTheLastReleaseWhoseArchiveServesThroughout() throws Exception {
+    @Timeout(1200)
+    void soDoesOneOfTheLastReleaseWhoseArchiveServesThroughout() throws Throwable {
         start(LastRelease.build(directory.resolve("last")), Release.THIS);
         String archive = Files.createDirectory(directory.resolve("archive")).toString();
         run("backup", "set", archive).succeeded();
         client.tenant("archived").put(Map.of("partitions", 2));
 
-        goForwardBackAndForward(() -> changeAndRestore(archive));
+        underApplications(() -> {
+            goForwardBackAndForward(() -> {
+                LastRelease.check(cluster, 4);
+                changeAndRestore(archive);
+            });
+            finalizeUpgrade();
+            underChecker(this::tryToGoBack);
+        });
 
         changeAndRestore(archive);
         run("backup", "now").succeeded();
@@ -118,52 +134,62 @@ class RollingUpgradeTest {
         return profiles;
     }
 
-    private void goForwardBackAndForward(Runnable atEachStage) throws Exception {
+    private void underApplications(Executable steps) throws Throwable {
         String id = run("status", "--json").json().path("id").asText();
-        List<Subject> subjects =
-                Subject.usual("check-", 1, new Subject.Shoppers(5_000, 25, Long.MAX_VALUE), Long.MAX_VALUE);
-        try (var api = new Api(cluster.urls(), cluster.adminKey(), null);
-                Trial trial = Trial.start(api, subjects, new Exercise.Crowd(1, REST))) {
-            var applications = new Workers();
-            applications.start(() -> writeAndReadBack(client.tenant("whole"), 1));
-            applications.start(() -> writeAndReadBack(client.tenant("spread"), 4));
+        var applications = new Workers();
+        applications.start(() -> writeAndReadBack(client.tenant("whole"), 1));
+        applications.start(() -> writeAndReadBack(client.tenant("spread"), 4));
 
-            restart(0, next);
-            Run refused = run("upgrade", "finalize");
-            assertThat(refused.exitCode()).isNotZero();
-            assertThat(refused.err()).contains("older release: node-1, node-2.");
-            atEachStage.run();
-            restart(1, next);
-            atEachStage.run();
-            restart(2, next);
-            atEachStage.run();
-            roll(old);
-            atEachStage.run();
-            roll(next);
-            assertThat(run("status").out())
-                    .contains(old.level() + "-" + next.level(), "at level " + old.level(), "upgrade finalize");
-            assertThat(logOf(0) + logOf(1) + logOf(2)).doesNotContain(NextRelease.NEW_FORMAT_APPLIED);
+        steps.execute();
 
-            assertThat(run("upgrade", "finalize").succeeded().out()).contains("at level " + next.level());
-            if (old.equals(Release.THIS)) {
-                for (int node : List.of(0, 1, 2)) {
-                    await(() -> logOf(node).contains(NextRelease.NEW_FORMAT_APPLIED));
-                }
-            }
-            theOldReleaseRefusesItsDirectory(1);
-            peersRefuseTheOldRelease(2);
-
-            isOver = true;
-            applications.join();
-            trial.stop();
-            assertThat(trial.finish())
-                    .allSatisfy((_, verdict) ->
-                            assertThat(verdict.passed()).as("%s", verdict).isTrue());
+        isOver = true;
+        applications.join();
+        try (var api = new Api(cluster.urls(), cluster.adminKey(), null)) {
             assertThat(Replicas.differences(api)).isEmpty();
         }
         assertThat(client.cluster().level()).isEqualTo(next.level());
         assertThat(run("status", "--json").json().path("id").asText()).isEqualTo(id);
         assertThat(logOf(0) + logOf(1) + logOf(2)).doesNotContain("Internal error", "malformed message");
+    }
+
+    private void underChecker(Executable steps) throws Throwable {
+        List<Subject> subjects =
+                Subject.usual("check-", 1, new Subject.Shoppers(5_000, 25, Long.MAX_VALUE), Long.MAX_VALUE);
+        try (var api = new Api(cluster.urls(), cluster.adminKey(), null);
+                Trial trial = Trial.start(api, subjects, new Exercise.Crowd(1, REST))) {
+            steps.execute();
+            trial.stop();
+            assertThat(trial.finish())
+                    .allSatisfy((_, verdict) ->
+                            assertThat(verdict.passed()).as("%s", verdict).isTrue());
+        }
+    }
+
+    private void goForwardBackAndForward(Executable atEachStage) throws Throwable {
+        restart(0, next);
+        Run refused = run("upgrade", "finalize");
+        assertThat(refused.exitCode()).isNotZero();
+        assertThat(refused.err()).contains("older release: node-1, node-2.");
+        atEachStage.execute();
+        restart(1, next);
+        atEachStage.execute();
+        restart(2, next);
+        atEachStage.execute();
+        roll(old);
+        atEachStage.execute();
+        roll(next);
+        assertThat(run("status").out())
+                .contains(old.level() + "-" + next.level(), "at level " + old.level(), "upgrade finalize");
+        assertThat(logOf(0) + logOf(1) + logOf(2)).doesNotContain(NextRelease.NEW_FORMAT_APPLIED);
+    }
+
+    private void finalizeUpgrade() {
+        assertThat(run("upgrade", "finalize").succeeded().out()).contains("at level " + next.level());
+    }
+
+    private void tryToGoBack() throws Exception {
+        theOldReleaseRefusesItsDirectory(1);
+        peersRefuseTheOldRelease(2);
     }
 
     private void theOldReleaseRefusesItsDirectory(int node) throws Exception {
