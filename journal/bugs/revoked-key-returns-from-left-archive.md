@@ -19,7 +19,7 @@ has as `succeeded`. A running cluster deletes that mark, since only a drill can 
 
 **Left.** An archive that fails and is abandoned has the same bytes as one that fails just before its cluster is lost, so
 no reader can tell them apart. If the node that abandoned it restarts before it returns, the operator must mark it, as the
-refusal says. `backup set` at the same URL, and a restored cluster, need no `--abandon`.
+refusal says. `backup set` at the same URL needs `--abandon` only in an empty directory, and a restored cluster never.
 
 **Cost.** Leaving a full or unreachable archive takes a flag.
 

@@ -36,6 +36,24 @@ class ArchiveLimitsTest {
 
     @Test
     @ExpectedToFail(
+            value = "a restore compares the end of the log with snapshots only",
+            withExceptions = AssertionError.class)
+    void aRestoreNoticesThatRemovalsAreFarAheadOfTheLog() {
+        List<String> older = source.store().names();
+        for (String person : List.of("bob", "cy", "di")) {
+            add(source, "shop", person);
+            ArchiveScenes.erase(source, "shop", person);
+        }
+        RestoreFixture target = source.elsewhere();
+        ArchiveScenes.objects(target, "/log/").stream()
+                .filter(name -> !older.contains(name))
+                .forEach(target.store()::lose);
+
+        assertThat(target.failureOf(ALL)).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "the archive looks as if the drill had replaced production",
             withExceptions = AssertionError.class)
     void aDrillThatBeganInProductionsLastSecondsIsNotTakenForItsHeir() {

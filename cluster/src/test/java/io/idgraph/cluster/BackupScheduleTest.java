@@ -15,6 +15,7 @@ import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -179,7 +180,12 @@ class BackupScheduleTest extends BackupFixture {
         awaitProblem("archive_damaged");
         assertThat(store.names()).isEmpty();
 
-        long second = set(WEEK);
+        // A directory that is not mounted looks the same.
+        assertThatThrownBy(() -> set(WEEK)).hasMessageContaining("--abandon");
+        assertThat(store.names()).isEmpty();
+
+        long second = backups(service -> service.set(URL, OptionalLong.empty(), true, TimeLimit.NONE))
+                .cluster();
         assertThat(second).isNotEqualTo(first);
         eventually(() -> problems().isEmpty() && snapshots(second, tenant).size() == 1);
     }

@@ -10,6 +10,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.TimeLimit;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored tenant lacks what its source removed later, and differs from it in nothing else. */
 class LaterRemovalsTest {
@@ -39,12 +41,7 @@ class LaterRemovalsTest {
     void aSweepThatWasCalledOffIsNotFinished(int partitions, Integer correctedDays) {
         TenantEntry shop = shopWithOldCookies(partitions, PEOPLE);
         long before = fixture.describe(shop).position();
-        expireCookiesAfter(3);
-        while (fixture.describe(shop).counts().identifiers() == 2 * PEOPLE) {
-            cluster.world.runFor(5);
-        }
-        expireCookiesAfter(correctedDays);
-        cluster.world.runFor(ARCHIVING_MILLIS);
+        callOffSweep(shop, correctedDays);
         Set<String> kept = identifiersOf(fixture, shop);
         assertThat(kept).hasSizeBetween(PEOPLE + 1, 2 * PEOPLE - 1);
 
@@ -52,6 +49,39 @@ class LaterRemovalsTest {
             TenantEntry copy = fixture.restore(RestoreRequest.ofOne(URL, "shop", to, "copy" + to, 0));
             assertThat(identifiersOf(fixture, copy)).hasSameSizeAs(kept).isEqualTo(kept);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatExpiredBelowAWithdrawnHorizonAfterTheLogEndedStaysAway(boolean hasLaterFolder) {
+        TenantEntry shop = shopWithOldCookies(1, PEOPLE);
+        callOffSweep(shop, 300);
+        long before = fixture.describe(shop).position();
+        turnBackupsOff();
+        if (hasLaterFolder) {
+            fixture.archive();
+        }
+        expireCookiesAfter(7);
+        cluster.world.runFor(2 * ARCHIVING_MILLIS);
+
+        RestoreFixture target = hasLaterFolder ? fixture.elsewhere(new TestCluster(NodeSettings.defaults())) : fixture;
+        TenantEntry copy = target.restore(RestoreRequest.ofOne(URL, "shop", before, "copy", 0));
+        assertThat(identifiersOf(target, copy)).hasSize(PEOPLE).isEqualTo(identifiersOf(fixture, shop));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the log of the restored folder can show that a sweep was called off",
+            withExceptions = AssertionError.class)
+    void aSweepThatWasCalledOffInALaterFolderIsNotFinished() {
+        TenantEntry shop = shopWithOldCookies(1, PEOPLE);
+        long before = fixture.describe(shop).position();
+        turnBackupsOff();
+        fixture.archive();
+        callOffSweep(shop, 300);
+
+        TenantEntry copy = fixture.restore(RestoreRequest.ofOne(URL, "shop", before, "copy", 0));
+        assertThat(identifiersOf(fixture, copy)).hasSameSizeAs(identifiersOf(fixture, shop));
     }
 
     @Test
@@ -126,6 +156,22 @@ class LaterRemovalsTest {
                 "n0", shop, IntStream.range(0, people).mapToObj(this::oldVisit).toArray(Event[]::new));
         fixture.archive();
         return shop;
+    }
+
+    private void callOffSweep(TenantEntry shop, Integer correctedDays) {
+        expireCookiesAfter(3);
+        while (fixture.describe(shop).counts().identifiers() == 2 * PEOPLE) {
+            cluster.world.runFor(5);
+        }
+        expireCookiesAfter(correctedDays);
+        cluster.world.runFor(ARCHIVING_MILLIS);
+    }
+
+    /** After one more entry, so that no later folder has the present position. */
+    private void turnBackupsOff() {
+        change(PolicyChange.NONE.withPurgeAfter(30));
+        cluster.world.runFor(ARCHIVING_MILLIS);
+        ArchiveScenes.backups(fixture, service -> service.turnOff(TimeLimit.NONE));
     }
 
     private Event oldVisit(int person) {

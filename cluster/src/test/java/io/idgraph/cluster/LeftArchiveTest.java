@@ -3,8 +3,10 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.ArchiveScenes.ALL;
 import static io.idgraph.cluster.ArchiveScenes.backups;
 import static io.idgraph.cluster.ArchiveScenes.createKey;
+import static io.idgraph.cluster.ArchiveScenes.objects;
 import static io.idgraph.cluster.ArchiveScenes.revoke;
 import static io.idgraph.cluster.ArchiveScenes.settle;
+import static io.idgraph.cluster.ArchiveScenes.withYes;
 import static io.idgraph.cluster.ArchiveScenes.works;
 import static io.idgraph.cluster.RestoreFixture.URL;
 import static io.idgraph.cluster.api.RestoreRequest.END;
@@ -12,10 +14,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.cluster.archive.Archives;
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.rpc.TimeLimit;
+import io.idgraph.wire.ByteWriter;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key that is revoked after its cluster has left an archive does not come back from there unasked. */
 class LeftArchiveTest {
@@ -67,6 +75,73 @@ class LeftArchiveTest {
     }
 
     @Test
+    void soDoesOneThatHadItsOwnArchiveFirst() {
+        RestoreFixture heir = source.elsewhere();
+        moveArchive(heir);
+        heir.restore(ALL);
+        revoke(heir, "leaked");
+
+        assertThat(heir.elsewhere().failureOf(ALL)).contains("--keep-keys");
+        heir.restore(ALL);
+        assertThat(works(heir, "leaked")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anHeirWithoutKeysLeavesItToo(boolean hadArchive) {
+        var keyless = new RestoreFixture();
+        keyless.tenant("shop", 1);
+        keyless.archive();
+        RestoreFixture heir = keyless.elsewhere();
+        if (hadArchive) {
+            moveArchive(heir);
+        }
+        heir.restore(ALL);
+        moveArchive(heir);
+
+        RestoreFixture next = heir.elsewhere();
+        assertThat(next.failureOf(ALL)).contains("went on without", "--yes");
+        next.restore(withYes(ALL));
+    }
+
+    @Test
+    void aCopyUnderAnotherNameIsNoHeir() {
+        RestoreFixture other = source.elsewhere();
+        moveArchive(other);
+        other.restore(RestoreFixture.one("shop", "copy", 0));
+
+        assertThat(other.elsewhere().failureOf(ALL)).isNull();
+    }
+
+    @Test
+    void theMarkOfARefusedCommandIsTakenBack() {
+        leaveStrayMark();
+        settle(source);
+        settle(source);
+
+        assertThat(source.elsewhere().failureOf(ALL)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aCommandThatIsRepeatedAsItsMarkIsTakenBackStillLeavesOne(int stepsBefore) {
+        var twin = new LeftArchiveTest();
+        twin.archive();
+        twin.leaveStrayMark();
+        assertThat(twin.source.cluster.world.runUntil(
+                        () -> objects(twin.source, "/closed").isEmpty(), 30_000))
+                .isTrue();
+
+        leaveStrayMark();
+        source.cluster.world.runFor(
+                twin.source.cluster.world.millis() - source.cluster.world.millis() - 25L * stepsBefore);
+        backups(source, service -> service.turnOff(TimeLimit.NONE));
+        settle(source);
+
+        assertThat(objects(source, "/closed")).hasSize(1);
+    }
+
+    @Test
     void aDrillThatDoesSoLeavesNoTraceWhileProductionRuns() {
         RestoreFixture drill = source.elsewhere();
         drill.restore(ALL);
@@ -92,6 +167,15 @@ class LeftArchiveTest {
 
         assertThat(heir.elsewhere().failureOf(new RestoreRequest(URL, null, END, END, null, 0, folder, false, false)))
                 .contains("--keep-keys");
+    }
+
+    /** As when the store takes the mark only after the command has given up on it. */
+    private void leaveStrayMark() {
+        long folder = backups(source, service -> service.status(TimeLimit.NONE))
+                .setting()
+                .cluster();
+        var late = new Archives(source.cluster.world.addMachine("late").start(), () -> BackupSetting.NONE);
+        source.cluster.world.await(late.open(URL).put(ArchivePaths.closed(folder), new ByteWriter()), 10_000);
     }
 
     private static void moveArchive(RestoreFixture at) {

@@ -5,6 +5,7 @@ import static io.idgraph.cluster.ArchiveScenes.add;
 import static io.idgraph.cluster.ArchiveScenes.backups;
 import static io.idgraph.cluster.ArchiveScenes.createKey;
 import static io.idgraph.cluster.ArchiveScenes.delete;
+import static io.idgraph.cluster.ArchiveScenes.erase;
 import static io.idgraph.cluster.ArchiveScenes.objects;
 import static io.idgraph.cluster.ArchiveScenes.revoke;
 import static io.idgraph.cluster.ArchiveScenes.served;
@@ -85,6 +86,36 @@ class SuccessiveFoldersTest {
         delete(third, "shop");
 
         assertThat(third.elsewhere().failureOf(shopAt(END))).contains("has been deleted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeletedTrialDoesNotEndAnotherCopyOfItsName(boolean isArchived) {
+        first.restore(one("shop", "before", 0));
+        first.snapshotAll();
+        add(first, "before", "cy");
+        RestoreFixture second = first.elsewhere();
+        second.restore(one("shop", "before", 0));
+        if (isArchived) {
+            second.archive();
+        }
+        delete(second, "before");
+
+        RestoreFixture target = isArchived ? second.elsewhere() : second;
+        target.restore(one("before", null, 0));
+        assertThat(served(target, "before", "ada", "cy")).containsExactly("ada", "cy");
+    }
+
+    @Test
+    void aTenantThatWasRestoredEarlierDoesNotSpeakForItsSourcesLastErasures() {
+        RestoreFixture second = first.elsewhere();
+        second.restore(ALL);
+        first.store().refuse(name -> name.contains("/removals/"));
+        erase(first, "shop", "ada");
+        first.store().copyTo(second.store());
+
+        second.restore(RestoreRequest.ofOne(RestoreFixture.URL, "shop", early, "copy", 0));
+        assertThat(served(second, "copy", "ada")).isEmpty();
     }
 
     @Test

@@ -73,6 +73,17 @@ class UnmountedArchiveTest extends BackupFixture {
     }
 
     @Test
+    void backupSetTakesItForLostOnlyOnRequest() {
+        store.setMounted(false);
+
+        assertThatThrownBy(() -> set(Duration.ofDays(14))).hasMessageContaining("--abandon");
+        assertThat(store.names()).isEmpty();
+        assertThat(backups(service -> service.set(URL, OptionalLong.empty(), true, TimeLimit.NONE))
+                        .cluster())
+                .isNotEqualTo(id);
+    }
+
+    @Test
     void aFolderThatHasLostOnlyItsClaimDoesNotHideTheOthers() {
         now(null, null);
         store.lose(ArchivePaths.claim(id));

@@ -112,6 +112,13 @@ public final class Archive {
         });
     }
 
+    /** Whether it is a directory with nothing in it, as one that is not mounted is. */
+    public CompletableFuture<Boolean> isBare() {
+        return store.canBeUnmounted()
+                ? explained(store.list("")).thenApply(List::isEmpty)
+                : CompletableFuture.completedFuture(false);
+    }
+
     /** Draws an ID that sorts after every other here. Nothing can be written under an ID that was not claimed. */
     public CompletableFuture<Long> claim(RandomGenerator random) {
         return folders().thenCompose(earlier -> {

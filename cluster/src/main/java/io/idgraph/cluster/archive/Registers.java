@@ -125,6 +125,11 @@ public final class Registers {
         return closed.contains(cluster);
     }
 
+    /** Whether the cluster, or one that was restored from it, went on without this archive. */
+    public boolean wasLeft(long cluster) {
+        return closed.contains(cluster) || succeeded.contains(cluster);
+    }
+
     /** Whether this cluster, the latest one, or one that was restored from either went on without this archive. */
     public boolean mayLackRevocations(long cluster) {
         long latest = byCluster.keySet().stream()
@@ -132,12 +137,19 @@ public final class Registers {
                 .filter(countsFor(cluster))
                 .max()
                 .orElse(cluster);
-        return Stream.of(cluster, latest).anyMatch(one -> closed.contains(one) || succeeded.contains(one));
+        return Stream.of(cluster, latest).anyMatch(this::wasLeft);
     }
 
-    public List<Long> clustersWithAnyOf(Set<KeyHash> keys) {
+    /** Those that had one of the keys, or a forebear of one of the tenants under its name. */
+    public List<Long> clustersWithAnyOf(Set<KeyHash> keys, List<TenantEntry> tenants) {
+        Set<Long> withTenants = tenants.stream()
+                .flatMap(tenant -> lineOf(tenant.lineage()).stream()
+                        .filter(one -> one.name().equals(tenant.name())))
+                .map(Listed::cluster)
+                .collect(Collectors.toSet());
         return byCluster.entrySet().stream()
-                .filter(entry -> entry.getValue().keys().stream().anyMatch(key -> keys.contains(key.hash())))
+                .filter(entry -> withTenants.contains(entry.getKey())
+                        || entry.getValue().keys().stream().anyMatch(key -> keys.contains(key.hash())))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -234,12 +246,45 @@ public final class Registers {
                 .anyMatch(deletion -> deletion.name().equals(name));
     }
 
+    /**
+     * Whether the deleted tenant and this one both have their name from a common forebear. Two copies that were merely
+     * given the same name are strangers. If that forebear's folder is gone, the deleted one's later forebears tell.
+     */
+    public boolean isOfSibling(Deletion deletion, String name, TenantLineage lineage) {
+        if (!deletion.isOfNamesake(name, lineage)) {
+            return false;
+        }
+        if (lineage.descendsFrom(deletion.lineage().id())) {
+            return true;
+        }
+        String inherited = name;
+        for (long forebear : deletion.lineage().ancestors()) {
+            inherited = nameOf(lineage.root(), forebear).orElse(inherited);
+            if (lineage.descendsFrom(forebear)) {
+                break;
+            }
+        }
+        return inherited.equals(name);
+    }
+
+    private Optional<String> nameOf(long root, long lineage) {
+        return Stream.concat(
+                        listed.getOrDefault(root, List.of()).stream()
+                                .filter(one -> one.lineage().id() == lineage)
+                                .map(Listed::name),
+                        deleted.getOrDefault(root, List.of()).stream()
+                                .map(Deleted::deletion)
+                                .filter(one -> one.lineage().id() == lineage)
+                                .map(Deletion::name))
+                .findFirst();
+    }
+
     /** The deletion that ends a tenant of this cluster. A cluster without a folder, which is 0, has no place in the order. */
     private Optional<Deletion> endOf(long cluster, String name, TenantLineage lineage) {
         return deleted.getOrDefault(lineage.root(), List.of()).stream()
                 .filter(one -> countsFor(cluster).test(one.cluster()))
                 .filter(one -> one.deletion().ends(name, lineage)
-                        || (one.deletion().isOfNamesake(name, lineage)
+                        || (isOfSibling(one.deletion(), name, lineage)
                                 && cluster != 0
                                 && cluster < one.firstCluster()
                                 && !hasSuccessor(one)))

@@ -53,7 +53,7 @@ final class ArchiveSetup {
             return Waits.until(
                             context.loop(),
                             deadline,
-                            clusterAt(context.archives().open(url), old))
+                            clusterAt(context.archives().open(url), old, abandons))
                     .thenCompose(cluster -> {
                         var setting = new BackupSetting(
                                 url,
@@ -93,14 +93,32 @@ final class ArchiveSetup {
     }
 
     /** The cluster keeps its ID only where it has been writing all along. A refusal is final, so clients show it at once. */
-    private CompletableFuture<Long> clusterAt(Archive archive, BackupSetting old) {
+    private CompletableFuture<Long> clusterAt(Archive archive, BackupSetting old, boolean abandons) {
         boolean isSame = old.writes() && old.url().equals(archive.url());
         return (isSame ? archive.has(ArchivePaths.claim(old.cluster())) : completedFuture(false))
-                .thenCompose(goesOn -> goesOn ? completedFuture(old.cluster()) : claimForAll(archive))
+                .thenCompose(goesOn -> {
+                    if (goesOn) {
+                        return completedFuture(old.cluster());
+                    }
+                    return isSame && !abandons
+                            ? requireMounted(archive).thenCompose(_ -> claimForAll(archive))
+                            : claimForAll(archive);
+                })
                 .exceptionally(thrown -> {
                     throw new ServiceException(
                             Failure.CONFLICT, ServiceException.of(thrown).getMessage());
                 });
+    }
+
+    private static CompletableFuture<Void> requireMounted(Archive archive) {
+        return archive.isBare().thenAccept(isBare -> {
+            if (isBare) {
+                throw new ServiceException(
+                        Failure.CONFLICT,
+                        "the archive " + archive.url() + " is empty, as when its directory is not mounted."
+                                + " Mount it, or add --abandon if it is lost");
+            }
+        });
     }
 
     private CompletableFuture<Long> claimForAll(Archive archive) {

@@ -2,6 +2,7 @@ package io.idgraph.cluster.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 /** Tells an archive that the cluster goes on without it, so that no restore trusts it to know of all revocations. */
 record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
     private static final long WAIT_MILLIS = 3_000;
+    private static final long SECOND_WAIT_MILLIS = 500;
     private static final long RETRY_MILLIS = 5_000;
 
     /**
@@ -42,11 +44,15 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
                             && !old.url().equals(next.url())) {
                         throw refusal(why);
                     }
-                    return change.get().whenComplete((_, _) -> {
-                        if (!why.isEmpty()) {
-                            markLater();
-                        }
-                    });
+                    return change.get()
+                            .whenComplete((_, _) -> {
+                                if (!why.isEmpty()) {
+                                    markLater();
+                                }
+                            })
+                            .thenCompose(isMade -> isMade && why.isEmpty() && old.writes()
+                                    ? markAgain().thenApply(_ -> true)
+                                    : completedFuture(isMade));
                 });
     }
 
@@ -57,6 +63,16 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
                         + ". So it cannot be marked as left, and a restore from it would bring back keys that you revoke later."
                         + " Repair it, or add --abandon if it is lost. Should it then return, put an empty file at "
                         + ArchivePaths.closed(old.cluster()) + " there");
+    }
+
+    /** {@link StrayMarks} may have taken the mark back just before the change. */
+    private CompletableFuture<?> markAgain() {
+        return Waits.until(context.loop(), context.loop().millis() + SECOND_WAIT_MILLIS, mark().handle((_, thrown) -> {
+            if (thrown != null) {
+                markLater();
+            }
+            return true;
+        }));
     }
 
     private void markLater() {
@@ -86,10 +102,17 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
         context.catalog().keys().forEach(key -> known.add(key.hash()));
         return Registers.read(context.archives().open(old.url()))
                 .thenCompose(registers -> Sweep.over(
-                        registers.clustersWithAnyOf(known), cluster -> put(ArchivePaths.succeeded(cluster))));
+                        registers.clustersWithAnyOf(known, context.catalog().tenants()),
+                        cluster -> put(ArchivePaths.succeeded(cluster))));
     }
 
+    /** A create fails if it finds an earlier mark just as that is taken back. */
     private CompletableFuture<Void> put(String mark) {
-        return context.archives().open(old.url()).create(mark, new ByteWriter()).thenAccept(_ -> {});
+        Archive archive = context.archives().open(old.url());
+        return archive.create(mark, new ByteWriter())
+                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND
+                        ? archive.create(mark, new ByteWriter())
+                        : CompletableFuture.failedFuture(thrown))
+                .thenAccept(_ -> {});
     }
 }

@@ -27,6 +27,7 @@ final class RegisterKeeper {
     private final BackupContext context;
     private final Archive archive;
     private final long cluster;
+    private final StrayMarks strayMarks;
     private final Set<Long> rivals = new HashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private List<String> copies = List.of();
@@ -47,6 +48,7 @@ final class RegisterKeeper {
         this.context = context;
         archive = destination.archive();
         cluster = destination.cluster();
+        strayMarks = new StrayMarks(context, archive, cluster);
     }
 
     /** Whether the archive has a register, as it must before any snapshot. */
@@ -135,7 +137,7 @@ final class RegisterKeeper {
         isBusy = true;
         checkAt = context.loop().millis() + CHECK_MILLIS;
         CompletableFuture<Void> checking =
-                Sweep.over(copies, archive::get).thenCompose(_ -> noteRivals()).thenCompose(_ -> denySuccession());
+                Sweep.over(copies, archive::get).thenCompose(_ -> noteRivals()).thenCompose(_ -> strayMarks.clear());
         deleteOlder();
         Futures.whenDone(checking, (_, failure) -> {
             isBusy = false;
@@ -157,14 +159,6 @@ final class RegisterKeeper {
                 }
             });
         }
-    }
-
-    /** Whoever took itself for this running cluster's heir was a drill. Never fails. */
-    private CompletableFuture<Void> denySuccession() {
-        String mark = ArchivePaths.succeeded(cluster);
-        return archive.has(mark)
-                .thenCompose(isThere -> isThere ? archive.delete(mark) : CompletableFuture.<Void>completedFuture(null))
-                .exceptionally(Futures.fallingBackTo(() -> null));
     }
 
     /** A restore prefers the latest cluster, unless an earlier one was still alive. */

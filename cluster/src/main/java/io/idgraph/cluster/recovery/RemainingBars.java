@@ -63,7 +63,11 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                     successors()
                             .forEach(next -> sources.add((since, taker) -> fromHome(() -> homeOf(next), since, taker)));
                     return new LaterBars(
-                            after, sources, LogSource.NONE, context.directory().roughMillis());
+                            after,
+                            sources,
+                            LogSource.NONE,
+                            false,
+                            context.directory().roughMillis());
                 });
     }
 

@@ -11,10 +11,11 @@ import java.util.function.Function;
  *
  * @param sources oldest first
  * @param log may go on past that position
+ * @param wentOnPastLog then the log cannot show that a sweep stayed called off, and every horizon counts in full
  * @param nowMillis by the cluster's clock
  */
-public record LaterBars(long after, List<Source> sources, LogSource log, long nowMillis) {
-    public static final LaterBars NONE = new LaterBars(0, List.of(), LogSource.NONE, 0);
+public record LaterBars(long after, List<Source> sources, LogSource log, boolean wentOnPastLog, long nowMillis) {
+    public static final LaterBars NONE = new LaterBars(0, List.of(), LogSource.NONE, false, 0);
 
     /** Hands over its pages one at a time, oldest first. */
     public interface Source {

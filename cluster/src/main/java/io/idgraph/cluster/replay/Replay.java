@@ -89,7 +89,7 @@ public record Replay(Loop loop, GroupCalls groups) {
     private CompletableFuture<Void> removeBeyond(
             Horizons swept, TenantEntry standIn, LaterBars later, LaterExpiry expiry) {
         return bar(standIn, later).thenCompose(highest -> {
-            Horizons wanted = swept.raisedTo(expiry.toSweep(highest));
+            Horizons wanted = swept.raisedTo(later.wentOnPastLog() ? highest : expiry.toSweep(highest));
             return wanted.equals(swept)
                     ? CompletableFuture.completedFuture(null)
                     : sweep(standIn, wanted).thenCompose(_ -> removeBeyond(wanted, standIn, later, expiry));

@@ -6,6 +6,7 @@ import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.TenantFolder;
+import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
 import io.idgraph.cluster.state.Leap;
@@ -74,6 +75,15 @@ record Origin(
                                 registers.barsFor(archive, latest.cluster(), latest.name(), latest.lineage()));
                     });
         }
+    }
+
+    /** Whether the archive shows nothing of the tenant past this run, neither behind a gap nor in a later folder. */
+    boolean endsWith(ArchivedRun run) {
+        return run.end() >= Math.max(furthest, run.highest())
+                && bars.stream()
+                        .filter(folder -> folder.cluster() > base.cluster())
+                        .noneMatch(folder ->
+                                search.registers().lists(new TenantFolder(folder.cluster(), folder.lineage())));
     }
 
     static ServiceException noSnapshot() {

@@ -18,11 +18,13 @@ import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -198,7 +200,7 @@ final class RestoreJob {
                 && (context.directory().deletions().coversLineage(lineage.id())
                         || ((namesake == null || namesake.lineage().root() != lineage.root())
                                 && deletedHere.getOrDefault(source.name(), List.of()).stream()
-                                        .anyMatch(one -> one.isOfNamesake(source.name(), lineage)
+                                        .anyMatch(one -> registers.isOfSibling(one, source.name(), lineage)
                                                 && !lineage.descendsFrom(
                                                         one.lineage().id())
                                                 && !registers.hasJudged(one, source.cluster()))));
@@ -214,11 +216,11 @@ final class RestoreJob {
         boolean wantsPresent = request.to() == RestoreRequest.END && !request.keepsKeys() && !request.acceptsLoss();
         for (TenantRestore tenant : tenants.values()) {
             long cluster = tenant.origin().latest().cluster();
-            if (wantsPresent && !tenant.isCopy() && registers.isClosed(cluster)) {
+            if (wantsPresent && !tenant.isCopy() && registers.wasLeft(cluster)) {
                 throw new ServiceException(
                         Failure.CONFLICT,
                         "cluster " + ArchivePaths.number(cluster)
-                                + " went on without this archive, which lacks its later"
+                                + ", or one restored from it, went on without this archive, which lacks its later"
                                 + " events and erasures. Add --yes, and send those again");
             }
         }
@@ -297,8 +299,23 @@ final class RestoreJob {
                         () -> new ArchivedKeys(context.loop(), tools.archives(), catalog).apply(archive.url(), revoked))
                 .thenCompose(_ -> patience.with(() -> takeDeletions(registers, cluster)))
                 .thenCompose(_ -> build())
+                .thenCompose(_ -> patience.with(this::markSources))
                 .thenCompose(_ -> patience.with(
                         () -> catalog.add(latestCluster().isEmpty() ? List.of() : keys, context.deadline())));
+    }
+
+    /** A cluster that has another archive goes on without this one from the start. */
+    private CompletableFuture<Void> markSources() {
+        if (context.directory().level() < Levels.SECOND
+                || context.directory().backups().setting().url().equals(archive.url())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Stream<Long> ofThisRun = tenants.values().stream()
+                .filter(tenant -> !tenant.isCopy() && tenant.origin().hasLog())
+                .map(tenant -> tenant.origin().latest().cluster());
+        return Sweep.over(
+                Stream.concat(restoredFrom.stream(), ofThisRun).distinct().toList(),
+                cluster -> archive.create(ArchivePaths.succeeded(cluster), new ByteWriter()));
     }
 
     private CompletableFuture<Void> build() {

@@ -42,7 +42,13 @@ final class TenantRestore {
     private final String name;
     private final Origin origin;
     private final Base base;
+
+    /** Whether this cluster has the source, or a relative with its name. */
     private final boolean hasLiveSource;
+
+    /** A relative knows nothing of what the source removed after they parted. */
+    private final boolean hasSourceItself;
+
     private final List<StandInBuild> builds = new ArrayList<>();
     private final StandInBuild build;
     private final List<LaterBars.Source> removals = new ArrayList<>();
@@ -71,6 +77,8 @@ final class TenantRestore {
         build = newBuild(origin);
         hasLiveSource =
                 namesake != null && namesake.lineage().root() == base.lineage().root();
+        hasSourceItself = namesake != null
+                && namesake.lineage().id() == origin.latest().lineage().id();
         origin.bars()
                 .forEach(folder -> removals.add((after, taker) -> patience.with(() -> incomplete.contains(folder)
                         ? folder.forEachLeft(after, taker).thenAccept(_ -> {})
@@ -203,12 +211,12 @@ final class TenantRestore {
 
     /** A source that lives on here is asked instead. */
     private CompletableFuture<Void> addLatestRemovals() {
-        if (log == null || hasLiveSource) {
+        if (log == null || hasSourceItself) {
             return CompletableFuture.completedFuture(null);
         }
         return new LatestRemovals(tools, patience, origin, this::newBuild)
                 .past(Math.min(request.to(), log.end()), log)
-                .thenAccept(pages -> removals.add((_, taker) -> Sweep.over(pages, 1, taker)))
+                .thenAccept(pages -> removals.add(origin.bars().size(), (_, taker) -> Sweep.over(pages, 1, taker)))
                 .exceptionally(thrown -> {
                     if (request.acceptsLoss()) {
                         return null;
@@ -227,12 +235,19 @@ final class TenantRestore {
                 build.reached(),
                 removals,
                 Objects.requireNonNullElse(log, LogSource.NONE),
+                wentOnPastLog(),
                 context.directory().roughMillis());
         return new Replay(context.loop(), context.groups())
                 .finish(made, era, later, policy -> withPartitions(Objects.requireNonNull(policy)))
                 .thenCompose(last -> patience.with(() -> context.directory()
                         .standIns()
                         .open(made, last.policy().partitions(), keys(), context.deadline())));
+    }
+
+    private boolean wentOnPastLog() {
+        boolean isArchivingThere =
+                hasSourceItself && context.directory().backups().setting().cluster() == base.cluster();
+        return (hasLiveSource && !isArchivingThere) || (log != null && !origin.endsWith(log));
     }
 
     private void requireEnd(long position) {

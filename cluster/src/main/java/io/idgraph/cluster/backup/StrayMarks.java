@@ -1,0 +1,73 @@
+package io.idgraph.cluster.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.rpc.Futures;
+import io.idgraph.wire.ByteWriter;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes back the marks which say that a folder has been left, while its cluster still writes there. */
+final class StrayMarks {
+    private static final long REFRESH_MILLIS = 3_000;
+    private static final long RETRY_MILLIS = 5_000;
+
+    private final BackupContext context;
+    private final Archive archive;
+    private final long cluster;
+    private boolean wasClosed;
+
+    StrayMarks(BackupContext context, Archive archive, long cluster) {
+        this.context = context;
+        this.archive = archive;
+        this.cluster = cluster;
+    }
+
+    /** Its calls must be further apart than a change of the setting takes. Never fails. */
+    CompletableFuture<Void> clear() {
+        String folder = ArchivePaths.number(cluster) + "/";
+        return archive.list(folder)
+                .thenApply(children -> children.stream().map(folder::concat).toList())
+                .thenCompose(names -> denySuccession(names.contains(ArchivePaths.succeeded(cluster)))
+                        .thenCompose(_ -> reopen(names.contains(ArchivePaths.closed(cluster)))))
+                .exceptionally(Futures.fallingBackTo(() -> null));
+    }
+
+    /** Whoever took itself for this running cluster's heir was a drill. */
+    private CompletableFuture<Void> denySuccession(boolean isMarked) {
+        return isMarked ? archive.delete(ArchivePaths.succeeded(cluster)) : completedFuture(null);
+    }
+
+    /** {@link Leaving} marks before it changes the setting, so only a mark that is seen twice is of a command that failed. */
+    private CompletableFuture<Void> reopen(boolean isClosed) {
+        boolean isStray = isClosed && wasClosed;
+        wasClosed = isClosed && !isStray;
+        if (!isStray) {
+            return completedFuture(null);
+        }
+        return isInUse()
+                .thenCompose(isInUse -> isInUse
+                        ? archive.delete(ArchivePaths.closed(cluster)).whenComplete((_, _) -> closeIfLeft())
+                        : completedFuture(null));
+    }
+
+    /** The command may have been repeated during the delete. */
+    private void closeIfLeft() {
+        CompletableFuture<Boolean> closing = isInUse()
+                .thenCompose(isInUse -> isInUse
+                        ? completedFuture(false)
+                        : archive.create(ArchivePaths.closed(cluster), new ByteWriter()));
+        Futures.whenDone(closing, (_, failure) -> {
+            if (failure != null) {
+                context.loop().schedule(RETRY_MILLIS, this::closeIfLeft);
+            }
+        });
+    }
+
+    private CompletableFuture<Boolean> isInUse() {
+        return context.directory()
+                .refresh(context.loop().millis() + REFRESH_MILLIS)
+                .thenApply(_ -> context.catalog().setting().cluster() == cluster);
+    }
+}
