@@ -14,11 +14,13 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Erasure;
+import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.TaskList;
 import io.idgraph.graph.table.Fingerprint;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -54,9 +56,9 @@ final class Eraser {
         ts = event.ts();
         onlyNamed = event.is(Flags.ONLY_NAMED);
         suppresses = event.is(Flags.SUPPRESS);
-        // A restore's erasure has its floor's time, and not its own.
-        datesSuppressions =
-                home.edition().isAtLeast(Edition.FIFTH) && !Fingerprint.isAt(event.array(), event.identifierOffset(0));
+        datesSuppressions = home.edition().isAtLeast(Edition.FIFTH)
+                && (!Fingerprint.isAt(event.array(), event.identifierOffset(0))
+                        || Bars.datesASuppression(Objects.requireNonNull(event.id())));
         heldPartners.clear();
         long removedBefore = home.counters().removedIdentifiers;
         List<End> ends = IntStream.range(0, workspace.endCount())

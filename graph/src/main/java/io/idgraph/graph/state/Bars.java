@@ -14,6 +14,14 @@ import java.util.Map;
 
 /** Horizons and floors, which keep out what a tenant has removed. No way of going back may lose them. */
 public record Bars(Horizons horizons, List<Floor> floors) {
+    private static final String ID_START = "auto-restore-";
+    private static final String DATED_ID_START = ID_START + "suppression-";
+
+    /** Whether a restore's erasure with this ID has its suppression's time. The others have their floors'. */
+    public static boolean datesASuppression(String id) {
+        return id.startsWith(DATED_ID_START);
+    }
+
     public static Bars read(ByteReader in) {
         return new Bars(Horizons.read(in), in.list(Floor::read));
     }
@@ -31,7 +39,7 @@ public record Bars(Horizons horizons, List<Floor> floors) {
     public EventBatch entriesFor(Erasures erasures, long keptThrough, long position) {
         Map<Fingerprint, Floor> latest = new LinkedHashMap<>();
         floors.forEach(floor -> latest.put(floor.of(), floor));
-        String id = "auto-restore-" + position;
+        String id = ID_START + position;
         EventBatch.Builder entries = new EventBatch.Builder();
         for (Floor floor : latest.values()) {
             Floor own = erasures.floorOf(floor.of());
@@ -40,9 +48,18 @@ public record Bars(Horizons horizons, List<Floor> floors) {
                     ? floor.state() == Floor.State.SUPPRESSED
                     : isSuppressed;
             List<Identifier> named = List.of(floor.of().asIdentifier());
+            boolean suppressesUndated = suppresses && floor.suppressedAt() == Floor.UNDATED;
             if (own == null || own.ts() < floor.ts() || (suppresses && !isSuppressed)) {
                 entries.add(new Event(
-                        Op.ERASE, id, floor.ts(), named, Flags.ONLY_NAMED | (suppresses ? Flags.SUPPRESS : 0)));
+                        Op.ERASE, id, floor.ts(), named, Flags.ONLY_NAMED | (suppressesUndated ? Flags.SUPPRESS : 0)));
+            }
+            if (suppresses && floor.suppressedAt() > (own == null ? Floor.UNDATED : own.suppressedAt())) {
+                entries.add(new Event(
+                        Op.ERASE,
+                        DATED_ID_START + position,
+                        floor.suppressedAt(),
+                        named,
+                        Flags.ONLY_NAMED | Flags.SUPPRESS));
             }
             if (isSuppressed && !suppresses) {
                 entries.add(Op.UNSUPPRESS, id, 0, named);

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -175,30 +176,18 @@ public final class Erasures {
         put(floor.after(counters.position, ts, floor.state()));
     }
 
-    /** The floor cannot tell when that was, since the links that it refuses raise it. */
+    /** For one that has just been suppressed. */
     public void dateSuppression(Identifier identifier, long ts) {
-        Fingerprint of = Fingerprint.of(table.keys(), identifier);
-        table.putPair(
-                of.key(),
-                nameOfSuppression(of),
-                new ByteWriter().zigzag(Math.max(ts, suppressedAt(of))).toBytes());
-    }
-
-    private long suppressedAt(Fingerprint of) {
-        byte[] stored = table.pair(of.key(), nameOfSuppression(of));
-        return stored == null ? Long.MIN_VALUE : new ByteReader(stored).zigzag();
+        put(Objects.requireNonNull(floorOf(Fingerprint.of(table.keys(), identifier)))
+                .withSuppressionAt(ts));
     }
 
     /** Returns false if a newer suppression stays. One without a time, as a restore sends it, lifts any. */
     public boolean unsuppress(Identifier identifier, long ts) {
         Floor floor = floorOf(identifier.packed(), 0);
         if (floor != null && floor.state() == Floor.State.SUPPRESSED) {
-            long since = suppressedAt(floor.of());
-            if (ts != 0 && ts < since) {
+            if (ts != 0 && ts < floor.suppressedAt()) {
                 return false;
-            }
-            if (since != Long.MIN_VALUE) {
-                table.deletePair(floor.of().key(), nameOfSuppression(floor.of()));
             }
             suppressed--;
             put(floor.after(counters.position, Marks.NONE, Floor.State.ERASED));
@@ -316,10 +305,6 @@ public final class Erasures {
 
     private static byte[] nameOf(Fingerprint fingerprint) {
         return new ByteWriter(Long.BYTES).i64(fingerprint.digest()).toBytes();
-    }
-
-    private static byte[] nameOfSuppression(Fingerprint fingerprint) {
-        return Arrays.copyOf(nameOf(fingerprint), Long.BYTES + 2);
     }
 
     private static byte[] nameOfBlock(Fingerprint fingerprint) {

@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changedAt the position at which its time or its suppression last changed
  * @param periods oldest first. The earlier ones tell which entries of the log must conceal the identifier
+ * @param suppressedAt the time of its suppression, or {@link #UNDATED}. Its own cannot tell, since refused links raise it
  */
-public record Floor(Fingerprint of, long changedAt, List<Period> periods) {
+public record Floor(Fingerprint of, long changedAt, List<Period> periods, long suppressedAt) {
+    /** It is not suppressed, or has been since before the fifth edition. */
+    static final long UNDATED = Long.MIN_VALUE;
+
+    /** Announces the suppression's time, where the number of periods would be. */
+    private static final int DATED = 0;
+
     /** Beyond these, the log conceals the identifier in its oldest entries, even where it counted. */
     private static final int PERIODS_MAX = 128;
 
@@ -32,6 +39,10 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods) {
 
     /** From this position on, links and releases up to this time leave the identifier out. */
     public record Period(long position, long ts, State state) {}
+
+    public Floor(Fingerprint of, long changedAt, List<Period> periods) {
+        this(of, changedAt, periods, UNDATED);
+    }
 
     public static Floor read(ByteReader in) {
         return read(Fingerprint.read(in), in);
@@ -60,21 +71,24 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods) {
 
     static Floor read(Fingerprint of, ByteReader in) {
         long changedAt = in.varint();
+        long suppressedAt = in.skipIf(DATED) ? in.zigzag() : UNDATED;
         List<Period> periods =
                 in.list(from -> new Period(changedAt + from.zigzag(), from.zigzag(), from.constant(STATES)));
         if (periods.isEmpty()) {
             throw new MalformedException("a floor has no time");
         }
-        return new Floor(of, changedAt, periods);
+        return new Floor(of, changedAt, periods, suppressedAt);
     }
 
     ByteWriter writeBody(ByteWriter out) {
-        return out.varint(changedAt)
-                .list(
-                        periods,
-                        (period, to) -> to.zigzag(period.position - changedAt)
-                                .zigzag(period.ts)
-                                .constant(period.state));
+        out.varint(changedAt);
+        if (suppressedAt != UNDATED) {
+            out.u8(DATED).zigzag(suppressedAt);
+        }
+        return out.list(
+                periods,
+                (period, to) ->
+                        to.zigzag(period.position - changedAt).zigzag(period.ts).constant(period.state));
     }
 
     /** The time only rises. */
@@ -85,7 +99,15 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods) {
         if (next.size() > PERIODS_MAX) {
             next.subList(1, 3).clear();
         }
-        return new Floor(of, state == State.RETURNED ? changedAt : position, next);
+        return new Floor(
+                of,
+                state == State.RETURNED ? changedAt : position,
+                next,
+                state == State.SUPPRESSED ? suppressedAt : UNDATED);
+    }
+
+    Floor withSuppressionAt(long ts) {
+        return new Floor(of, changedAt, periods, Math.max(ts, suppressedAt));
     }
 
     private @Nullable Period periodAt(long position) {

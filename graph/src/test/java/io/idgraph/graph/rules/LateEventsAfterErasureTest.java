@@ -10,6 +10,11 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Bars;
+import io.idgraph.graph.state.Floor;
+import io.idgraph.graph.state.Horizons;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,5 +45,23 @@ class LateEventsAfterErasureTest {
         assertThat(tenant.status(link(NOW + 5, ADA))).isEqualTo(Status.ERASED);
         assertThat(tenant.status(event(Op.UNSUPPRESS, "new", NOW, ADA))).isEqualTo(Status.APPLIED);
         assertThat(tenant.status(link(NOW + 6, ADA))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aTenantThatHasGoneBackGetsTheTimeOfASuppression() {
+        tenant.apply(link(NOW - 9, ADA, "cookie:c"));
+        LocalTenant back = tenant.restoredCopy();
+        tenant.apply(new Event(Op.ERASE, "e", NOW, List.of(identifier(ADA)), Flags.SUPPRESS), link(NOW + 5, ADA));
+        Floor floor = tenant.home.erasures().floorOf(identifier(ADA).packed(), 0);
+        Bars bars = Bars.read(new ByteReader(new ByteWriter()
+                .add(new Bars(Horizons.NONE, List.of(floor))::writeTo)
+                .toBytes()));
+
+        back.apply(bars.entriesFor(back.home.erasures(), 1, back.home.position()));
+
+        assertThat(back.status(event(Op.UNSUPPRESS, "old", NOW - 1, ADA))).isEqualTo(Status.STALE);
+        assertThat(back.status(event(Op.UNSUPPRESS, "new", NOW, ADA))).isEqualTo(Status.APPLIED);
+        assertThat(back.status(link(NOW + 5, ADA))).isEqualTo(Status.ERASED);
+        assertThat(back.status(link(NOW + 6, ADA))).isEqualTo(Status.APPLIED);
     }
 }
