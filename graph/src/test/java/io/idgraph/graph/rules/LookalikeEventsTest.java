@@ -30,7 +30,7 @@ class LookalikeEventsTest {
     }
 
     @Test
-    @ExpectedToFail("a lost unlink that is resent looks like a new one, which acts whatever its time")
+    @ExpectedToFail("an unlink acts whatever its time, and pairs keep no time of receipt")
     void anUnlinkThatIsResentAfterALossSparesANewerLink() {
         Event unlink = event(Op.UNLINK, "u", NOW + 1, PAIR);
         tenant.apply(link(NOW, PAIR));
@@ -43,7 +43,7 @@ class LookalikeEventsTest {
     }
 
     @Test
-    @ExpectedToFail("the floor must cover the fast clock's redeliveries")
+    @ExpectedToFail("the floor covers all times up to the fast clock's")
     void aFastClockDoesNotKeepAnErasedPersonFromReturning() {
         tenant.apply(
                 flagged(Flags.UNSURE, NOW + Event.UNSURE_AHEAD_MILLIS_MAX, PAIR), event(Op.ERASE, "e", NOW, PAIR[0]));
