@@ -6,13 +6,13 @@ browser, first plainly and then confirmed, and the guest stayed. Without the pla
 **Cause.** Only a new pair that was not in doubt contested a browser. Her own email looked like a gift, and its confirmation
 made no new pair.
 
-**Fix.** In the fifth edition any second email contests, as the manual always said. A held pair that the fourth edition let
-pass contests when it is next tried. Contesting only at the confirmation would have passed the case, but a shop that
-never confirms would keep the stranger for as long as her own email is held.
+**Fix.** In the fifth edition a pair in doubt contests when it is tried as confirmed, or with both ends in one profile.
 
-**Cost.** A gift on her browser now parts an email that only that browser tied to her, until a link names both. Two
-scenarios in `thefts.txt` demanded the opposite, and now demand the part. [The fifth edition](../fifth-edition.md) has the
-measurements.
+**Failed attempt.** At first any second email contested. [That gave her a gift's recipient](gift-replaced-introduced-email.md).
+
+**Still open.** The guest stays while her own email is held, which ends with a confirmed link or one on a later day. A
+confirmation that does not name the browser leaves him there until a link names her email and that browser again. The events
+are those of a gift after a true introduction. `OpenSecondContactsTest.anUnconfirmedSecondEmailUndoesAnIntroduction`.
 
 **Test.** `weak-pairs.txt`, "A guest's email leaves though the customer's own first comes unconfirmed", and
 `UnknownHistoryTest`.

@@ -208,7 +208,7 @@ final class Linker {
     private Claim claimAnew(End a, End b, PairRecord past, Claim claim, boolean released) {
         boolean isFirst = past.state() != PairState.FORMER;
         boolean apart = !a.sharesProfileWith(b);
-        watch.countPartners(a, b, isFirst, claim.is(LinkFlags.DOUBTED));
+        watch.countPartners(a, b, isFirst, claim);
         Claim tried = attempt(a, b, null, claim, released);
         if (isFirst && joiner.isPaused()) {
             steps.once(() -> watch.noteFirstTry(a, b, apart, false));
@@ -221,7 +221,7 @@ final class Linker {
     /** Links the pair, or holds it. */
     private Claim attempt(End a, End b, @Nullable Claim before, Claim claim, boolean released) {
         if (before != null) {
-            watch.noteNewTry(a, b);
+            watch.noteNewTry(a, b, claim);
         }
         Trial trial = new Trial(home.limits(), claim, a, b, !a.sharesProfileWith(b));
         if (home.limits().matchesHashes()
@@ -242,6 +242,7 @@ final class Linker {
                 b,
                 before,
                 claim.heldAs(reason, block)
+                        .with(LinkFlags.DOUBTED, trial.leavesInDoubt(reason))
                         .with(LinkFlags.PROVISIONAL, claim.is(LinkFlags.PROVISIONAL) && trial.isIntact()));
     }
 

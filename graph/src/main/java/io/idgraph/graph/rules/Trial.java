@@ -48,6 +48,14 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
         return claim.is(Claim.CUT | Claim.DEFERRED) ? reasonAfterBlock(needsConfirming) : null;
     }
 
+    /** Whether the pair, once held for this reason, needs confirming even if a customer's first email or phone leaves. */
+    boolean leavesInDoubt(HoldReason reason) {
+        return claim.is(LinkFlags.DOUBTED)
+                || (reason == HoldReason.UNCONFIRMED
+                        && limits.edition().isAtLeast(Edition.FIFTH)
+                        && first.profile().count(Kind.LOGIN) + second.profile().count(Kind.LOGIN) > 0);
+    }
+
     /** Whether it is cut, and neither end's profile has since gained anything but uncut browsers. */
     boolean isIntact() {
         return claim.cutAt() != 0 && isIntactAt(first) && isIntactAt(second);
@@ -121,7 +129,18 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
     }
 
     private boolean bringsASecond() {
-        return limits.edition().isAtLeast(Edition.FIFTH) ? bothHaveAContact() : isASecond(first) || isASecond(second);
+        return limits.edition().isAtLeast(Edition.FIFTH) && !givesALoginItsFirstEmail()
+                ? bothHaveAContact()
+                : isASecond(first) || isASecond(second);
+    }
+
+    /** If a phone behind it kept that email out, a gift's recipient would take its place. */
+    private boolean givesALoginItsFirstEmail() {
+        Tally a = first.profile();
+        Tally b = second.profile();
+        return a.count(Kind.EMAIL) == 0
+                ? a.count(Kind.LOGIN) > 0 && b.count(Kind.EMAIL) > 0
+                : b.count(Kind.LOGIN) > 0 && b.count(Kind.EMAIL) == 0;
     }
 
     private boolean bothHaveAContact() {

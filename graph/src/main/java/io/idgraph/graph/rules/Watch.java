@@ -14,6 +14,7 @@ import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
 import java.util.ArrayList;
@@ -39,7 +40,8 @@ final class Watch {
     }
 
     /** Call before a new claim is tried. A pair counts only the first time that it stands. */
-    void countPartners(End a, End b, boolean isFirst, boolean doubted) {
+    void countPartners(End a, End b, boolean isFirst, Claim claim) {
+        boolean doubted = mayBeAGifts(a, b, claim);
         count(a, b.kind, isFirst, doubted);
         count(b, a.kind, isFirst, doubted);
     }
@@ -60,11 +62,12 @@ final class Watch {
         }
     }
 
-    /** Call before a held pair is tried again. The fourth edition may have let it pass without a contest. */
-    void noteNewTry(End a, End b) {
+    /** Call before a held pair is tried again. One that passed as a gift's contests once it proves to be none. */
+    void noteNewTry(End a, End b, Claim claim) {
         if (isFifth()) {
-            contestIfOverlooked(a, b.kind);
-            contestIfOverlooked(b, a.kind);
+            boolean doubted = mayBeAGifts(a, b, claim);
+            contestIfOverlooked(a, b.kind, doubted);
+            contestIfOverlooked(b, a.kind, doubted);
         }
     }
 
@@ -112,15 +115,20 @@ final class Watch {
 
     /** An erasure takes an identifier's history, so one that comes back may have been anybody's. */
     private boolean isContested(End end, long history, Kind partner, boolean doubted) {
-        boolean metTwo = History.everPaired(history, partner) > 1;
-        return (isFifth() ? metTwo || home.erasures().floorOf(end.array, end.offset) != null : metTwo && !doubted)
+        boolean metTwo = History.everPaired(history, partner) > 1 && !doubted;
+        return (metTwo || (isFifth() && home.erasures().floorOf(end.array, end.offset) != null))
                 && home.limits().isWeak(end.array, end.offset);
     }
 
-    private void contestIfOverlooked(End end, Kind partner) {
+    /** Such a pair contests nothing, since parting her from her email would leave its place to the recipient. */
+    private boolean mayBeAGifts(End a, End b, Claim claim) {
+        return claim.is(LinkFlags.DOUBTED) && !(isFifth() && (claim.is(LinkFlags.CONFIRMED) || a.sharesProfileWith(b)));
+    }
+
+    private void contestIfOverlooked(End end, Kind partner, boolean doubted) {
         if (partner.isPersonal()
                 && !History.is(end.history(), History.CONTESTED)
-                && isContested(end, end.history(), partner, false)) {
+                && isContested(end, end.history(), partner, doubted)) {
             count(end, partner, false, false);
         }
     }

@@ -146,6 +146,8 @@ final class Claims {
 
     void hold(Claim claim, HoldReason reason) {
         claim.reason = reason;
+        claim.doubted |= reason == HoldReason.UNCONFIRMED
+                && claim.ends().stream().anyMatch(end -> end.profile.count("login") > 0);
         claim.deferred |= reason == HoldReason.BLOCKED;
         claim.provisional &= claim.intact;
         held.add(claim);
@@ -181,10 +183,10 @@ final class Claims {
         repair.suspect(claim);
     }
 
-    private void contest(Member end, Member partner) {
+    private void contest(Member end, Member partner, boolean mayBeAGift) {
         if (!end.contested
                 && (partner.isLoginOrEmail() || partner.is("phone"))
-                && (end.everPairedWith(partner.kind) > 1 || floors.has(end.key))
+                && ((end.everPairedWith(partner.kind) > 1 && !mayBeAGift) || floors.has(end.key))
                 && end.level(holds.policy()) != Level.STRONG) {
             end.contested = true;
             repair.suspect(end);
@@ -192,8 +194,9 @@ final class Claims {
     }
 
     private void attempt(Claim claim, boolean released) {
-        contest(claim.first, claim.second);
-        contest(claim.second, claim.first);
+        boolean mayBeAGift = claim.doubted && !claim.confirmed && claim.isApart();
+        contest(claim.first, claim.second, mayBeAGift);
+        contest(claim.second, claim.first, mayBeAGift);
         HoldReason reason = blocks.hasAnEndOf(claim) ? HoldReason.BLOCKED : holds.barrier(claim);
         if (reason == null && !released) {
             reason = holds.objection(claim);

@@ -49,7 +49,12 @@ record Holds(Policy policy) {
         boolean isVouchedFor = claim.confirmed || claim.cut;
         boolean bringsASecond = together(claim, "email") + together(claim, "phone") > 0;
         boolean carriesASecond = claim.deferred && bringsASecond;
-        if (!isVouchedFor && (claim.doubted || bringsASecond)) {
+        boolean givesAFirstEmail = claim.ends().stream().noneMatch(end -> end.is("phone"))
+                && claim.ends().stream().anyMatch(end -> end.profile.count("email") > 0)
+                && claim.ends().stream()
+                        .anyMatch(end -> end.profile.count("email") == 0 && end.profile.count("login") > 0);
+        boolean isExcused = givesAFirstEmail && !(claim.deferred && claim.second.isEmailOrPhone());
+        if (!isVouchedFor && (claim.doubted || (bringsASecond && !isExcused))) {
             return HoldReason.UNCONFIRMED;
         }
         boolean replacesACutEmail = claim.deferred
