@@ -4,6 +4,7 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.simulated.Machine;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +63,7 @@ class WrongClocksTest {
         long id = fixture.set(Duration.ofDays(7));
         fixture.eventually(() -> !fixture.snapshots(id, shop).isEmpty());
         List<SavedSnapshot> first = fixture.snapshots(id, shop);
+        long earliest = first.getFirst().id().begunMillis() - 60_000;
         fixture.write(shop, 3);
 
         cluster.nodeMachines().forEach(Machine::kill);
@@ -72,5 +75,28 @@ class WrongClocksTest {
         cluster.world.runFor(90_000);
 
         assertThat(fixture.snapshots(id, shop)).containsAll(first);
+        assertThat(fixture.await(LogObjectName.list(fixture.archive, id, shop.home())))
+                .as("the log, which is pruned by its dates")
+                .isNotEmpty()
+                .allMatch(object -> object.millis() > earliest);
+    }
+
+    @Test
+    void snapshotsGoOnWhileHalfOfTheMembersAreGone() {
+        var fixture = new RestoreFixture(new TestCluster(NodeSettings.defaults(), 1L << 30, 6));
+        TenantEntry shop = fixture.tenant("shop", 1);
+        fixture.archive();
+        for (String node : List.of("n3", "n4", "n5")) {
+            fixture.cluster.world.machine(node).kill();
+            fixture.cluster.world.runFor(100_000);
+        }
+        for (String node : List.of("n0", "n1", "n2")) {
+            fixture.cluster.world.machine(node).kill();
+            fixture.cluster.start(node);
+        }
+        fixture.cluster.world.runFor(20_000);
+        fixture.cluster.write("n0", shop, link(1, "login:ada"));
+
+        fixture.snapshotAll();
     }
 }

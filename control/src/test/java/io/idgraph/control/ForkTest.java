@@ -208,9 +208,9 @@ class ForkTest {
     private static void growAndThen(BareCluster cluster, Runnable mishap) {
         World world = cluster.world;
         cluster.up(4).ensureTenant("n0", "later", 1);
-        world.runFor(5_000);
         assertThat(world.runUntil(() -> !cluster.replicas("n3").copies().isEmpty(), 10_000))
                 .isTrue();
+        world.runFor(5_000);
         world.machine("n3").kill();
         world.runFor(90_000);
         mishap.run();

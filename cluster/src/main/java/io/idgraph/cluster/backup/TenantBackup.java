@@ -123,8 +123,7 @@ final class TenantBackup {
             if (needsRescue(listing)) {
                 return Step.RESCUE;
             }
-            if (retention.isAgreed()
-                    && retention.isStale(listing.saved().getLast(), home == null ? 0 : home.position())) {
+            if (retention.isStale(listing.saved().getLast(), home == null ? 0 : home.position())) {
                 return Step.RENEW;
             }
         }
@@ -158,7 +157,9 @@ final class TenantBackup {
             return list().thenCompose(_ -> take());
         }
         // Its date says when those before it may go.
-        if (!listing.saved().isEmpty() && context.directory().sureMillis().isEmpty()) {
+        long now = context.directory().roughMillis();
+        if (context.directory().sureMillis().isEmpty()
+                && listing.saved().stream().anyMatch(saved -> saved.id().begunMillis() > now)) {
             return ServiceException.failed(Failure.UNAVAILABLE, "too few of the cluster's clocks agree on its date");
         }
         var id = context.newSnapshotId(cluster, tenant);

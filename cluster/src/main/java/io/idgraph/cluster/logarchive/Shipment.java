@@ -102,7 +102,7 @@ final class Shipment {
         var name = new LogObjectName(
                 destination.cluster(),
                 shard.id(),
-                context.directory().roughMillis(),
+                context.directory().nowMillis(), // It is pruned by this date, so a disputed clock must wait.
                 sequence,
                 context.loop().random().nextInt());
         return destination

@@ -179,8 +179,7 @@ final class Reports {
     private Health healthOf(String node, long now) {
         Heard last = heard.get(node);
         if (last != null && isRecent(last, now)) {
-            Long failedAt = diskFailedSince.get(node);
-            if (failedAt != null && now - failedAt >= settings.rebuildAfterMillis()) {
+            if (hasLostDisk(node, now)) {
                 return Health.GONE;
             }
             return last.report().healthy() ? Health.UP : Health.RECOVERING;
@@ -193,6 +192,13 @@ final class Reports {
             return Health.GONE;
         }
         return silence > BEATS_MISSED_WHEN_DOWN * beatMillis() ? Health.DOWN : Health.LATE;
+    }
+
+    /** A node's loops share its disk, and one without writes does not notice a failure. */
+    private boolean hasLostDisk(String loop, long now) {
+        return diskFailedSince.entrySet().stream()
+                .anyMatch(failed -> LoopIds.shareNode(failed.getKey(), loop)
+                        && now - failed.getValue() >= settings.rebuildAfterMillis());
     }
 
     private List<Report> recent(long now) {
