@@ -136,28 +136,45 @@ public final class Reversal {
         isComplete = false;
     }
 
-    /** Returns whether it took any apart. */
-    private boolean cut(List<Welds.Weld> welds) {
-        if (welds.isEmpty()) {
+    /** Returns whether it took any apart. A profile's holds and retries share a request, so that no link comes between. */
+    private boolean cut(List<Welds.Retrial> retrials) {
+        if (retrials.isEmpty()) {
             return false;
         }
         String id = Revert.ID_OF_WELD + graph.position();
-        takesHolds = takesHolds
-                && !"unknown_op"
-                        .equals(graph.send(events("hold", id, welds.subList(0, 1)))
-                                .get(0)
-                                .reason());
+        List<Welds.Weld> welds =
+                retrials.stream().flatMap(retrial -> retrial.welds().stream()).toList();
+        // The first goes alone, since a cluster at level 1 refuses each hold.
+        takesHolds = takesHolds && rejudge(eventsOf(retrials.get(0), id));
         if (takesHolds) {
-            send(events("hold", id, welds));
-            send(events("retry", id, welds));
+            List<Event> request = new ArrayList<>();
+            for (Welds.Retrial retrial : retrials.subList(1, retrials.size())) {
+                List<Event> events = eventsOf(retrial, id);
+                if (request.size() + events.size() > PER_REQUEST) {
+                    send(List.copyOf(request));
+                    request.clear();
+                }
+                request.addAll(events);
+            }
+            send(request);
             welds.forEach(weld -> rejudged.add(weld.pair()));
             return true;
         }
         // A cluster at level 1 cannot judge a pair anew, so those go that its rules had held before.
         welds.forEach(weld -> doubts.add(weld.pair()));
-        return !send(events(
-                        "unlink", id, welds.stream().filter(Welds.Weld::wasHeld).toList()))
+        return !send(welds.stream()
+                        .filter(Welds.Weld::wasHeld)
+                        .map(weld -> new Event("unlink", id, null, weld.pair()))
+                        .toList())
                 .isEmpty();
+    }
+
+    /** Returns false if the cluster knows no holds. The retries then link nothing. */
+    private boolean rejudge(List<Event> events) {
+        List<Result> answers = inRequests(events, graph::send);
+        boolean isKnown = !"unknown_op".equals(answers.get(0).reason());
+        isComplete &= !isKnown || answers.stream().allMatch(Result::isSaved);
+        return isKnown;
     }
 
     private List<Result> send(List<Event> events) {
@@ -166,7 +183,10 @@ public final class Reversal {
         return answers;
     }
 
-    private static List<Event> events(String op, String id, List<Welds.Weld> welds) {
-        return welds.stream().map(weld -> new Event(op, id, null, weld.pair())).toList();
+    private static List<Event> eventsOf(Welds.Retrial retrial, String id) {
+        List<Event> events = new ArrayList<>();
+        retrial.welds().forEach(weld -> events.add(new Event("hold", id, null, weld.pair())));
+        retrial.tries().forEach(pair -> events.add(new Event("retry", id, null, pair)));
+        return events;
     }
 }

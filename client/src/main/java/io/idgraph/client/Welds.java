@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * Finds the welds that a revert's unlinks have left. The rules do not judge a pair whose ends share a profile. A weld is
  * one that linked so during a wrong merge, and now holds that merge together. An introduction that needed a wrong pair
- * is one too.
+ * is one too, and so is a pair that might have been provisional without a wrong one.
  */
 final class Welds {
     private static final int SUSPECTS_KEPT_MAX = 10_000;
@@ -25,14 +25,25 @@ final class Welds {
     /** It {@code wasHeld} only if all its profile's links are known, so that it surely is one. */
     record Weld(List<String> pair, long position, boolean isWithin, boolean wasHeld) {}
 
+    /** One profile's welds, and the pairs to try once those are held, in the order in which they came. */
+    record Retrial(List<Weld> welds, List<List<String>> tries) {}
+
+    private record Held(List<String> pair, long position) {}
+
     /** A profile that has an end of a retracted pair. */
     private static final class Touched {
         final String member;
         final Set<List<String>> links = new LinkedHashSet<>();
         final Map<List<String>, Weld> linkedSince = new LinkedHashMap<>();
         final Set<List<String>> introductions = new HashSet<>();
+        final Map<List<String>, Held> heldSince = new LinkedHashMap<>();
         final List<Weld> welds = new ArrayList<>();
         long firstWrong = Long.MAX_VALUE;
+        /** From then on a wrong pair of its login and email may have made an introduction final. */
+        long finalFrom = Long.MAX_VALUE;
+        /** The last weld without which it falls apart. 0 at level 1, where a retry would link a rival inside the merge. */
+        long lastJoin;
+
         long lastCut;
         int wrongEnds;
         boolean isTruncated;
@@ -73,15 +84,43 @@ final class Welds {
     }
 
     /** By profile, oldest first. One that linked after a revert last cut its profile is listed only beside an earlier one. */
-    List<Weld> found() {
-        return suspected.stream()
+    List<Retrial> found() {
+        List<Touched> welded = suspected.stream()
                 .filter(profile -> profile.welds.stream().anyMatch(weld -> weld.position() < profile.lastCut))
-                .flatMap(profile -> profile.welds.stream())
                 .toList();
+        // A retry must not put an erased identifier in the log again.
+        Set<String> known = new HashSet<>();
+        resolve(
+                welded.stream()
+                        .flatMap(Welds::rivalsIn)
+                        .flatMap(rival -> rival.pair().stream())
+                        .distinct()
+                        .toList(),
+                (end, id) -> known.add(end));
+        return welded.stream().map(profile -> retrialOf(profile, known)).toList();
+    }
+
+    private static Retrial retrialOf(Touched profile, Set<String> known) {
+        Stream<Held> welds = profile.welds.stream().map(weld -> new Held(weld.pair(), weld.position()));
+        Stream<Held> rivals = rivalsIn(profile).filter(rival -> known.containsAll(rival.pair()));
+        return new Retrial(
+                profile.welds,
+                Stream.concat(welds, rivals)
+                        .sorted(Comparator.comparingLong(Held::position))
+                        .map(Held::pair)
+                        .toList());
+    }
+
+    /** The pairs that came before a weld, and that only the wrong merge may have held. */
+    private static Stream<Held> rivalsIn(Touched profile) {
+        return profile.heldSince.entrySet().stream()
+                .filter(held -> !profile.linkedSince.containsKey(held.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(held -> profile.firstWrong <= held.position() && held.position() < profile.lastJoin);
     }
 
     /** The pairs that may be welds once an unblock brings them back unjudged. */
-    List<Weld> cutByBlocks() {
+    List<Retrial> cutByBlocks() {
         Set<String> touched = new HashSet<>();
         resolve(
                 cutByBlocks.values().stream()
@@ -95,6 +134,7 @@ final class Welds {
                 });
         return cutByBlocks.values().stream()
                 .filter(cut -> cut.pair().stream().anyMatch(touched::contains))
+                .map(cut -> new Retrial(List.of(cut), List.of(cut.pair())))
                 .toList();
     }
 
@@ -104,11 +144,16 @@ final class Welds {
     }
 
     long stillConnected() {
-        return plan.wrongPairs().stream()
-                .filter(Revert.Wrong::isLinked)
-                .map(wrong -> profilesOf(wrong.pair()).toList())
-                .filter(ends -> ends.size() == 2 && ends.get(0).equals(ends.get(1)))
-                .count();
+        return plan.wrongPairs().stream().filter(this::isStillConnected).count();
+    }
+
+    private boolean isStillConnected(Revert.Wrong wrong) {
+        List<Touched> ends = profilesOf(wrong.pair()).toList();
+        return wrong.isLinked() && ends.size() == 2 && ends.get(0).equals(ends.get(1));
+    }
+
+    private static boolean haveLoginAndEmail(List<String> identifiers) {
+        return PairNames.haveType(identifiers, "login") && PairNames.haveType(identifiers, "email");
     }
 
     private void findTouched() {
@@ -122,6 +167,9 @@ final class Welds {
             profilesOf(wrong.pair()).forEach(profile -> {
                 profile.wrongEnds++;
                 profile.firstWrong = Math.min(profile.firstWrong, wrong.since());
+                if (haveLoginAndEmail(wrong.pair()) && isStillConnected(wrong)) {
+                    profile.finalFrom = Math.min(profile.finalFrom, wrong.since());
+                }
             });
         }
     }
@@ -201,8 +249,17 @@ final class Welds {
                             .findFirst()
                             .ifPresent(profile -> date(profile, entry, pair, earlierLinks.endOf(entry, pair)));
                 }
+                entry.held().stream()
+                        .filter(pair -> !plan.undoes(entry, pair))
+                        .forEach(pair -> noteHeld(new Held(pair, entry.position())));
             }
         });
+    }
+
+    private void noteHeld(Held held) {
+        profilesOf(held.pair())
+                .filter(suspected::contains)
+                .forEach(profile -> profile.heldSince.put(names.of(held.pair()), held));
     }
 
     private void date(Touched profile, LogEntry entry, List<String> pair, long linkedUntil) {
@@ -252,6 +309,9 @@ final class Welds {
                         || (profile.introductions.contains(name) && !joinsLoginAndEmail(profile, name, without));
                 if (neededOthers && link.position() >= profile.firstWrong && !without.joins(name)) {
                     profile.welds.add(link);
+                    profile.lastJoin = link.isWithin() ? link.position() : profile.lastJoin;
+                } else if (link.isWithin() && link.position() >= profile.finalFrom) {
+                    profile.welds.add(link);
                 } else if (profile.links.contains(name)) {
                     without.join(name);
                 }
@@ -267,7 +327,7 @@ final class Welds {
                 .flatMap(List::stream)
                 .filter(member -> name.stream().anyMatch(end -> components.joins(List.of(member, end))))
                 .toList();
-        return PairNames.haveType(joined, "login") && PairNames.haveType(joined, "email");
+        return haveLoginAndEmail(joined);
     }
 
     private Stream<Touched> profilesOf(List<String> identifiers) {

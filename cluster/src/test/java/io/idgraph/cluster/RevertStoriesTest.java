@@ -20,6 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevertStoriesTest {
     private static final String ADA = "login:ada";
+    private static final String BOB = "login:bob";
     private static final String HERS = "email:ada@gmail.com";
     private static final String EVE = "email:eve@gmail.com";
     private static final String PHONE = "phone:+14155552671";
@@ -81,6 +82,134 @@ class RevertStoriesTest {
         revertFrom(from);
 
         assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void repairGivesNoLaterClaimWhatIsBeingJudged() {
+        graph.link(GOOD, ADA, "card:1");
+        long from = graph.link(BAD, ADA, HERS);
+        graph.confirm(GOOD, "card:1", HERS);
+        graph.link(GOOD, BOB, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    void noLinkBetweenTwoRequestsTakesWhatIsBeingJudged() {
+        checkLinksBetweenRequests(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "so many holds and retries need two requests", withExceptions = AssertionError.class)
+    void noLinkTakesWhatIsBeingJudgedAmongHundredsOfWelds() {
+        checkLinksBetweenRequests(23);
+    }
+
+    private void checkLinksBetweenRequests(int browsersOfEach) {
+        for (int i = 0; i < browsersOfEach; i++) {
+            graph.link(GOOD, ADA, "cookie:a" + i);
+            graph.link(GOOD, HERS, "cookie:b" + i);
+        }
+        graph.link(GOOD, ADA, "card:1");
+        long from = graph.link(BAD, ADA, HERS);
+        for (int i = 0; i < browsersOfEach * browsersOfEach; i++) {
+            graph.link(GOOD, "cookie:a" + i / browsersOfEach, "cookie:b" + i % browsersOfEach);
+        }
+        graph.confirm(GOOD, "card:1", HERS);
+        graph.betweenEventsOfRevert = () -> {};
+        graph.betweenRequestsOfRevert = () -> graph.link(GOOD, BOB, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    void aClaimThatCameBeforeTheWeldWins() {
+        graph.betweenEventsOfRevert = () -> {};
+        graph.betweenRequestsOfRevert = graph::repair;
+        checkEarlierClaim();
+    }
+
+    @Test
+    @ExpectedToFail(value = "repair does not know which pair came first", withExceptions = AssertionError.class)
+    void aClaimThatCameBeforeTheWeldWinsThoughRepairDividesTheRequest() {
+        checkEarlierClaim();
+    }
+
+    private void checkEarlierClaim() {
+        graph.link(GOOD, ADA, "card:1");
+        long from = graph.link(BAD, ADA, EVE);
+        graph.link(GOOD, BOB, EVE);
+        graph.confirm(GOOD, "card:1", EVE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, EVE)).isTrue();
+    }
+
+    @Test
+    void aConfirmedCardThatWasNeverBlockedStays() {
+        checkConfirmedCard();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a linked pair forgets whether a block held it", withExceptions = AssertionError.class)
+    void aConfirmedCardThatWasBlockedBeforeItsLinkStays() {
+        graph.decide(GOOD, Op.BLOCK, "card:1");
+        graph.decide(GOOD, Op.UNBLOCK, "card:1");
+        checkConfirmedCard();
+    }
+
+    private void checkConfirmedCard() {
+        graph.confirm(GOOD, ADA, HERS);
+        graph.confirm(GOOD, EVE, "card:1");
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.confirm(GOOD, ADA, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, "card:1")).isTrue();
+    }
+
+    @Test
+    void anIntroductionThatTheRangeMadeFinalIsProvisionalAgain() {
+        adaIsIntroduced();
+        long from = graph.link(BAD, ADA, HERS);
+        bothUseASecondBrowser();
+
+        revertFrom(from);
+
+        assertThat(revertFrom(from).rejudgedPairs()).isZero();
+        checkThatTwoSharedBrowsersPartThem();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an unlink sees no pair that a block has cut", withExceptions = AssertionError.class)
+    void anIntroductionWhoseBrowserIsBlockedIsProvisionalAgain() {
+        adaIsIntroduced();
+        long from = graph.link(BAD, ADA, HERS);
+        graph.decide(GOOD, Op.BLOCK, BROWSER);
+
+        revertFrom(from);
+        graph.decide(GOOD, Op.UNBLOCK, BROWSER);
+        bothUseASecondBrowser();
+
+        checkThatTwoSharedBrowsersPartThem();
+    }
+
+    private void bothUseASecondBrowser() {
+        graph.link(GOOD, HERS, "cookie:c2");
+        graph.link(GOOD, ADA, "cookie:c2");
+    }
+
+    private void checkThatTwoSharedBrowsersPartThem() {
+        graph.link(GOOD, BOB, BROWSER);
+        assertThat(graph.together(ADA, HERS)).isTrue();
+        graph.link(GOOD, BOB, "cookie:c2");
+        assertThat(graph.together(ADA, HERS)).isFalse();
     }
 
     @Test

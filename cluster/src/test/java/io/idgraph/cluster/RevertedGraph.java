@@ -48,6 +48,7 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     static final int BAD = 8;
 
     Runnable betweenEventsOfRevert = this::repair;
+    Runnable betweenRequestsOfRevert = () -> {};
 
     private final Keys keys = new Keys(1);
     private final Memory memory = new Memory();
@@ -153,7 +154,9 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
 
     @Override
     public List<Result> send(List<io.idgraph.client.Event> events) {
-        return events.stream().map(this::sendOne).toList();
+        List<Result> results = events.stream().map(this::sendOne).toList();
+        betweenRequestsOfRevert.run();
+        return results;
     }
 
     @Override

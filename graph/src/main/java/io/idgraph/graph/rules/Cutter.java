@@ -9,6 +9,7 @@ import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
@@ -69,7 +70,9 @@ final class Cutter {
                 claims.hold(a, b, claim, claim.uncut());
             } else if (claim != null && !claim.isHeld()) {
                 // A linked pair has forgotten its blocks, and must not pass where a blocked one would not.
-                holdAsShared(a, b, true);
+                boolean mayHaveWaited = wasEverBlocked(a) || wasEverBlocked(b);
+                claims.hold(a, b, claim, claim.reopenedBy(home.position()).with(Claim.DEFERRED, mayHaveWaited));
+                removeEdge(a, b);
             }
         });
         retries.splitAndQueue();
@@ -106,8 +109,7 @@ final class Cutter {
             }
             // From the last, so that no removal moves the rest of a long list of neighbours.
             steps.repeat(
-                    members.size(),
-                    n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n)), false));
+                    members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
         });
         retries.splitAndPassOn();
         steps.once(() -> outcomes.add(Status.APPLIED));
@@ -132,10 +134,29 @@ final class Cutter {
                 Marks.isDate(ts) ? retraction.withRetractionAt(Math.max(ts, past.retractedAt())) : retraction);
         if (claim != null && !claim.isHeld()) {
             removeEdge(a, b);
+            if (isOfRevert && wereIntroduced(a, b)) {
+                Joiner.setIntroduced(a.profile(), a.member, true);
+                Joiner.setIntroduced(b.profile(), b.member, true);
+            }
         }
         if (claim != null && reverts) {
             watch.uncountPartners(a, b);
         }
+    }
+
+    /** The link that names both has made their introduction final, but has left its pairs provisional. */
+    private static boolean wereIntroduced(End a, End b) {
+        return History.isMatchOf(a.history(), b.age())
+                && History.isMatchOf(b.history(), a.age())
+                && (hasProvisionalLink(a) || hasProvisionalLink(b));
+    }
+
+    private static boolean hasProvisionalLink(End end) {
+        return !end.profile().edges().provisionalNeighbours(end.member).isEmpty();
+    }
+
+    private boolean wasEverBlocked(End end) {
+        return !home.blocklist().mayBeBlocked(end.identifier());
     }
 
     private boolean isFifth() {
@@ -157,10 +178,9 @@ final class Cutter {
         splitter.isolate(blocked);
     }
 
-    private void holdAsShared(End a, End b, boolean asIfBlocked) {
+    private void holdAsShared(End a, End b) {
         Claim linked = Objects.requireNonNull(claims.of(a, b));
-        claims.hold(
-                a, b, linked, linked.partedBy(isFifth() ? home.position() : 0).with(Claim.DEFERRED, asIfBlocked));
+        claims.hold(a, b, linked, linked.partedBy(isFifth() ? home.position() : 0));
         removeEdge(a, b);
     }
 

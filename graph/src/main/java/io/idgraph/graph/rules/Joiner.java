@@ -140,7 +140,7 @@ final class Joiner {
         work.addEdgesSeen(member);
     }
 
-    private static void setIntroduced(Profile profile, int member, boolean introduced) {
+    static void setIntroduced(Profile profile, int member, boolean introduced) {
         profile.setHistory(
                 member, (profile.history(member) & ~History.INTRODUCED) | (introduced ? History.INTRODUCED : 0));
     }

@@ -194,6 +194,7 @@ final class Claims {
     }
 
     private void attempt(Claim claim, boolean released) {
+        claim.reopened = false;
         boolean mayBeAGift = claim.doubted && !claim.confirmed && claim.isApart();
         contest(claim.first, claim.second, mayBeAGift);
         contest(claim.second, claim.first, mayBeAGift);

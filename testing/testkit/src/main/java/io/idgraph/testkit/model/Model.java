@@ -1,5 +1,6 @@
 package io.idgraph.testkit.model;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -369,16 +370,25 @@ public final class Model {
                 .filter(claim -> claim != null && claim.isLinked())
                 .toList();
         links.forEach(link -> claims.hold(link, HoldReason.SHARED));
-        links.forEach(link -> link.deferred = true);
+        for (Claim link : links) {
+            link.reopened = true;
+            link.deferred = link.ends().stream().anyMatch(blocks::wasEverLifted);
+        }
         repair.noteSplit(profiles.disconnect(links), position);
         return Outcome.of(Status.APPLIED);
     }
 
     private Outcome unlink(List<Pair> pairs, Event event) {
         boolean reverts = String.valueOf(event.id()).matches("revert-new-[0-9]+");
-        List<Claim> links = pairs.stream()
-                .flatMap(pair -> claims.retract(pair, event.ts(), reverts))
-                .toList();
+        List<Claim> links = new ArrayList<>();
+        for (Pair pair : pairs) {
+            claims.retract(pair, event.ts(), reverts).forEach(link -> {
+                links.add(link);
+                if (reverts) {
+                    link.restoreIntroduction();
+                }
+            });
+        }
         repair.noteSplit(profiles.disconnect(links), position);
         return new Outcome(Status.APPLIED, Map.of(), pairs.stream().anyMatch(this::inOneProfile));
     }
