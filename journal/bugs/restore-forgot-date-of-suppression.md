@@ -10,4 +10,7 @@ suppression's time. A floor without that time is stored as before.
 
 **Cost.** One more log entry for each suppression that is carried over.
 
+**Still open.** A tenant that goes back to before `upgrade finalize` gets its floors under the fourth edition, which must not
+store that time. Upgrading it first is untried. `LateEventsAfterErasureTest.soDoesOneThatHasGoneBackToBeforeItsUpgrade`.
+
 **Test.** `LateEventsAfterErasureTest.aTenantThatHasGoneBackGetsTheTimeOfASuppression`.

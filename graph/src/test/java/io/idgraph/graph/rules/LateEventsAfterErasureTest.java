@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Floor;
@@ -17,6 +19,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateEventsAfterErasureTest {
     private static final long NOW = 1_767_225_600_000L;
@@ -49,8 +52,20 @@ class LateEventsAfterErasureTest {
 
     @Test
     void aTenantThatHasGoneBackGetsTheTimeOfASuppression() {
+        goBackToBeforeASuppression(Edition.FIFTH);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "it gets its floors before it is upgraded again")
+    void soDoesOneThatHasGoneBackToBeforeItsUpgrade() {
+        goBackToBeforeASuppression(Edition.FOURTH);
+    }
+
+    private void goBackToBeforeASuppression(Edition then) {
+        tenant.home.changePolicy(PolicyChange.NONE.under(then));
         tenant.apply(link(NOW - 9, ADA, "cookie:c"));
         LocalTenant back = tenant.restoredCopy();
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW - 8));
         tenant.apply(new Event(Op.ERASE, "e", NOW, List.of(identifier(ADA)), Flags.SUPPRESS), link(NOW + 5, ADA));
         Floor floor = tenant.home.erasures().floorOf(identifier(ADA).packed(), 0);
         Bars bars = Bars.read(new ByteReader(new ByteWriter()
