@@ -129,7 +129,7 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
     }
 
     private boolean bringsASecond() {
-        return limits.edition().isAtLeast(Edition.FIFTH) && !givesALoginItsFirstEmail()
+        return (limits.edition().isAtLeast(Edition.FIFTH) && !givesALoginItsFirstEmail())
                 ? bothHaveAContact()
                 : isASecond(first) || isASecond(second);
     }
