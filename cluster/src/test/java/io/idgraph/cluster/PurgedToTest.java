@@ -82,16 +82,23 @@ class PurgedToTest extends PurgeFixture {
         assertThat(ada.onNodes()).isEmpty();
     }
 
-    @Test
-    void norDoTheNewVisitsOfSomebodyWhoWasSuppressedEarlier() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 0, -1})
+    void norDoTheNewVisitsOfSomebodyWhoWasSuppressedEarlier(int millisToSecondLink) {
         TenantEntry shop = tenantWithAda(1);
-        cluster.write("n0", shop, new Event(Op.ERASE, "his", 10, List.of(Identifier.of("login:bob")), Flags.SUPPRESS));
+        var suppression = new Event(Op.ERASE, "his", 10, List.of(Identifier.of("login:bob")), Flags.SUPPRESS);
+        long his = cluster.write("n0", shop, suppression).position(0);
         long erasure = eraseAda(shop);
         within(Duration.ofMinutes(1), () -> {
-            cluster.write("n0", shop, link(cluster.world.machine("n0").wallMillis(), "login:bob"));
+            long now = cluster.world.machine("n0").wallMillis();
+            cluster.write(
+                    "n0", shop, link(now, "login:bob"), link(now + millisToSecondLink, "login:bob", "cookie:new"));
             return fixture.describe(shop).purgedTo() >= erasure;
         });
         assertThat(ada.onNodes()).isEmpty();
+
+        cluster.write("n0", shop, link(10, "login:bob"));
+        assertThat(fixture.describe(shop).purgedTo()).as("after a redelivery").isLessThan(his);
     }
 
     @ParameterizedTest

@@ -43,10 +43,23 @@ final class Barring {
         if (event.ignoredTs() != Event.NONE_IGNORED && home.edition().isAtLeast(Edition.FIFTH)) {
             noteIgnoredTime(home, event);
         }
-        int barred = leftOut | withCompany(event, ignoredBefore(home, event));
+        int ignored = withCompany(event, ignoredBefore(home, event));
         // A suppressed person's new visits are no part of her erasure, which would else never count as purged.
-        noteRedelivery(home, event, barred);
-        return suppress(erasures, event, barred);
+        noteRedelivery(home, event, ignored | withoutNewVisits(home, event, leftOut));
+        return suppress(home, event, leftOut | ignored);
+    }
+
+    /** Those that would be left out even if no refused link had raised a floor. */
+    private static int withoutNewVisits(Home home, EventCursor event, int leftOut) {
+        if (leftOut == 0) {
+            return 0;
+        }
+        int erased = 0;
+        for (int rest = leftOut; rest != 0; rest &= rest - 1) {
+            Floor floor = floorOfFirst(rest, home.erasures(), event);
+            erased |= floor != null && event.ts() <= floor.erasedTs() ? Integer.lowestOneBit(rest) : 0;
+        }
+        return withCompany(event, erased) | home.horizons().leftOutOf(event);
     }
 
     /** The log has an event's values whatever its outcome. */
@@ -111,7 +124,8 @@ final class Barring {
                 .anyMatch(i -> erasures.isErased(event.array(), event.identifierOffset(i)));
     }
 
-    private static int suppress(Erasures erasures, EventCursor event, int leftOut) {
+    private static int suppress(Home home, EventCursor event, int leftOut) {
+        Erasures erasures = home.erasures();
         int suppressed = 0;
         for (int rest = erasures.suppressesAny() ? all(event) & ~leftOut : 0; rest != 0; rest &= rest - 1) {
             Floor floor = floorOfFirst(rest, erasures, event);
@@ -119,7 +133,7 @@ final class Barring {
         }
         int people = peopleAmong(event, suppressed);
         for (int rest = people == 0 ? suppressed : people; rest != 0; rest &= rest - 1) {
-            erasures.raise(Objects.requireNonNull(floorOfFirst(rest, erasures, event)), event.ts());
+            erasures.raise(Objects.requireNonNull(floorOfFirst(rest, erasures, event)), event.ts(), home.edition());
         }
         return leftOut | withCompany(event, suppressed);
     }

@@ -167,13 +167,14 @@ public final class Erasures {
         put(
                 old == null
                         ? new Floor(fingerprint, latest, List.of(new Floor.Period(latest, ts, state)))
-                        : old.after(latest, ts, state));
+                        : old.after(latest, ts, state).allErased());
         unlistBlock(identifier);
     }
 
     /** For a link that a suppression has refused, so that it stays refused afterwards. */
-    public void raise(Floor floor, long ts) {
-        put(floor.after(counters.position, ts, floor.state()));
+    public void raise(Floor floor, long ts, Edition edition) {
+        Floor raised = floor.after(counters.position, ts, floor.state());
+        put(edition.isAtLeast(Edition.FIFTH) ? raised : raised.allErased());
     }
 
     /** For one that has just been suppressed. */

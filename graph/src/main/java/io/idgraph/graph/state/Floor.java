@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param changedAt the position at which its time or its suppression last changed
  * @param periods oldest first. The earlier ones tell which entries of the log must conceal the identifier
  * @param suppressedAt the time of its suppression, or {@link #UNDATED}. Its own cannot tell, since refused links raise it
+ * @param erasedTs its time as the last erasure left it. Before the fifth edition, refused links raised this too
  */
-public record Floor(Fingerprint of, long changedAt, List<Period> periods, long suppressedAt) {
+public record Floor(Fingerprint of, long changedAt, List<Period> periods, long suppressedAt, long erasedTs) {
     /** It is not suppressed, or has been since before the fifth edition. */
     static final long UNDATED = Long.MIN_VALUE;
 
-    /** Announces the suppression's time, where the number of periods would be. */
+    /** Announces the suppression's time, where the number of periods would be. A second announces the erased time. */
     private static final int DATED = 0;
 
     /** Beyond these, the log conceals the identifier in its oldest entries, even where it counted. */
@@ -41,7 +42,7 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
     public record Period(long position, long ts, State state) {}
 
     public Floor(Fingerprint of, long changedAt, List<Period> periods) {
-        this(of, changedAt, periods, UNDATED);
+        this(of, changedAt, periods, UNDATED, periods.getLast().ts);
     }
 
     public static Floor read(ByteReader in) {
@@ -72,18 +73,22 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
     static Floor read(Fingerprint of, ByteReader in) {
         long changedAt = in.varint();
         long suppressedAt = in.skipIf(DATED) ? in.zigzag() : UNDATED;
+        Long erasedTs = in.skipIf(DATED) ? in.zigzag() : null;
         List<Period> periods =
                 in.list(from -> new Period(changedAt + from.zigzag(), from.zigzag(), from.constant(STATES)));
         if (periods.isEmpty()) {
             throw new MalformedException("a floor has no time");
         }
-        return new Floor(of, changedAt, periods, suppressedAt);
+        return new Floor(of, changedAt, periods, suppressedAt, erasedTs == null ? periods.getLast().ts : erasedTs);
     }
 
     ByteWriter writeBody(ByteWriter out) {
         out.varint(changedAt);
-        if (suppressedAt != UNDATED) {
+        if (suppressedAt != UNDATED || erasedTs != ts()) {
             out.u8(DATED).zigzag(suppressedAt);
+        }
+        if (erasedTs != ts()) {
+            out.u8(DATED).zigzag(erasedTs);
         }
         return out.list(
                 periods,
@@ -103,11 +108,17 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
                 of,
                 state == State.RETURNED ? changedAt : position,
                 next,
-                state == State.SUPPRESSED ? suppressedAt : UNDATED);
+                state == State.SUPPRESSED ? suppressedAt : UNDATED,
+                erasedTs);
+    }
+
+    /** Every link that it covers now counts as erased. */
+    Floor allErased() {
+        return new Floor(of, changedAt, periods, suppressedAt, ts());
     }
 
     Floor withSuppressionAt(long ts) {
-        return new Floor(of, changedAt, periods, Math.max(ts, suppressedAt));
+        return new Floor(of, changedAt, periods, Math.max(ts, suppressedAt), erasedTs);
     }
 
     private @Nullable Period periodAt(long position) {
