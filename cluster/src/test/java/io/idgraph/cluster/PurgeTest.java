@@ -325,8 +325,9 @@ class PurgeTest extends PurgeFixture {
     }
 
     /** A node keeps a damaged file until all of its replicas have caught up. */
-    @Test
-    void aShardThatNeverOpensDoesNotHoldItBack() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatNeverOpensDoesNotHoldItBack(boolean founderReturns) {
         cluster.world.addMachine("n3");
         cluster.start("n3");
         cluster.world.runFor(700);
@@ -355,6 +356,12 @@ class PurgeTest extends PurgeFixture {
         within(Duration.ofMinutes(2), () -> ada.onNodes().isEmpty());
         assertThat(fixture.describe(shop).purgedTo()).as("while a node is down").isZero();
 
+        if (!founderReturns) {
+            cluster.wish(new Change.NodeDraining("n3"));
+            awaitPurge(shop, erasure);
+            assertThat(view().shards()).anyMatch(shard -> shard.id() == 50);
+            return;
+        }
         cluster.start("n3");
         cluster.world.runFor(10_000);
         assertThat(founders)
