@@ -27,7 +27,7 @@ public enum ReadOp {
     COPY_RECORD,
     // Since level 2: for a slice, and for a home.
     RETRACTIONS_OF,
-    HAS_FLOOR;
+    IS_ERASED;
 
     /** What a {@link #PROFILE} question wants to know about the profile, or about the member that it found. */
     public enum Detail {

@@ -59,8 +59,8 @@ public final class ReadResponder {
                 case PROFILE -> giants.answer(in, out);
                 case BLOCKED_PAGE ->
                     BlockedListing.page(home, in.varint(), in.smallVarint()).writeTo(out);
-                case HAS_FLOOR ->
-                    out.bool(home.erasures().floorOf(Identifier.read(in).packed(), 0) != null);
+                case IS_ERASED ->
+                    out.bool(home.erasures().isErased(Identifier.read(in).packed(), 0));
                 case IS_BLOCKED -> {
                     Identifier asked = Identifier.read(in);
                     out.bool(

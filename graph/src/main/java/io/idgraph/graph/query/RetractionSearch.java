@@ -64,11 +64,11 @@ final class RetractionSearch {
     private void take(ByteReader page) {
         pairs.addAll(page.list(RetractionSearch::readPair));
         nextKey = page.varint();
-        pairs.stream().flatMap(List::stream).distinct().forEach(this::askForFloor);
+        pairs.stream().flatMap(List::stream).distinct().forEach(this::askIfErased);
     }
 
-    private void askForFloor(Identifier end) {
-        end.writeTo(rounds.ask(Placement.HOME, ReadOp.HAS_FLOOR, (in, _) -> {
+    private void askIfErased(Identifier end) {
+        end.writeTo(rounds.ask(Placement.HOME, ReadOp.IS_ERASED, (in, _) -> {
             if (in.bool()) {
                 erased.add(end);
             }

@@ -6,6 +6,7 @@ import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
@@ -97,9 +98,17 @@ final class Claims {
         slice.deletePair(keyOf(a, b), nameOf(a, b));
         if (hasLapsed(a, b, retraction)) {
             slice.deletePair(keyOf(a, b), nameOfPast(a, b));
+        } else if (home.edition().isAtLeast(Edition.FIFTH) && !isErased(a) && !isErased(b)) {
+            // Who has returned must find the pair in an access request.
+            slice.deletePair(keyOf(a, b), nameOfPast(a, b));
+            write(a, b, nameOf(a, b), retraction.toBytes());
         } else {
             write(a, b, nameOfPast(a, b), Claim.pastEntryOf(retraction));
         }
+    }
+
+    private boolean isErased(End end) {
+        return home.erasures().isErased(end.array, end.offset);
     }
 
     private boolean hasFloor(End end) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** All that a tenant keeps on one person. */
 record SubjectCalls(Tenants tenants, IntSupplier level) {
     /** The retractions are null while nodes of 0.5.0 may have to answer. */
-    private record Kept(Subject subject, @Nullable RetractionPage retracted) {}
+    record Kept(Subject subject, @Nullable RetractionPage retracted) {}
 
     List<Route> routes() {
         return List.of(Route.get(Route.TENANT + "/subject", Access.READ, tenants.withSpelling(this::subject)));
@@ -52,13 +52,14 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
                 .thenApply(retracted -> new Kept(found, retracted));
     }
 
-    private static Response answer(Kept kept) {
+    static Response answer(Kept kept) {
         Subject found = kept.subject();
         RetractionPage retracted = kept.retracted();
         ProfileView profile = found.profile();
         if (profile == null
                 && found.blocked().isEmpty()
-                && (retracted == null || retracted.pairs().isEmpty())) {
+                && (retracted == null
+                        || (retracted.isLast() && retracted.pairs().isEmpty()))) {
             return LookupResults.unknownIdentifier(found.asOf());
         }
         return Response.json((profile == null ? 0 : profile.heldBytes()) + JsonParts.linkBytes(found.links()), json -> {
