@@ -355,11 +355,13 @@ class PurgeTest extends PurgeFixture {
         long erasure = erase(shop, 0);
         within(Duration.ofMinutes(2), () -> ada.onNodes().isEmpty());
         assertThat(fixture.describe(shop).purgedTo()).as("while a node is down").isZero();
+        assertThat(List.of("n0", "n1"))
+                .as("the shard is given up meanwhile")
+                .noneMatch(node -> cluster.node(node).replicas().copies().contains(50));
 
         if (!founderReturns) {
             cluster.wish(new Change.NodeDraining("n3"));
             awaitPurge(shop, erasure);
-            assertThat(view().shards()).anyMatch(shard -> shard.id() == 50);
             return;
         }
         cluster.start("n3");
