@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 
 /** For one column and one type of ID: whether most IDs that are under two of the column's values are two people. */
@@ -123,9 +124,10 @@ final class BrandSigns {
         Map<String, Long> sizes = ids.stream()
                 .flatMap(rows -> rows.stream().map(this::brandOf).distinct())
                 .collect(Collectors.groupingBy(brand -> brand, Collectors.counting()));
+        LongBinaryOperator measure = KnownColumns.namesOnlyOrigin(column) ? Math::max : Math::min;
         return confirmedClashes.entrySet().stream()
                 .filter(pair -> (long) IDS_PER_CLASH_MAX * pair.getValue().count()
-                        >= Math.min(
+                        >= measure.applyAsLong(
                                 sizes.getOrDefault(pair.getKey().one(), 0L),
                                 sizes.getOrDefault(pair.getKey().other(), 0L)))
                 .map(pair -> pair.getValue().example())

@@ -59,8 +59,18 @@ final class KnownColumns {
     private static final Pattern WORDS_OF_BRANDS = Pattern.compile(
             "tenant|brand|store|shop|site|workspace|organi[sz]ation|merchant|business|portal|project|market|instance"
                     + "|company|account|client|banner|chain|franchise|retailer|seller|vendor|partner|dealer|division"
-                    + "|subsidiary|entity|branch|outlet|location|venue|property|program|source|system|database|schema"
-                    + "|origin|platform|channel|domain|country|region|locale|mandant|filiale|marke|marque|marca|tienda");
+                    + "|subsidiary|entity|branch|outlet|venue|property|program|system|database|schema"
+                    + "|mandant|filiale|marke|marque|marca|tienda");
+
+    /** These mostly say where one row came from, and a person's second email often comes from elsewhere. */
+    private static final Pattern WORDS_OF_ORIGINS =
+            Pattern.compile("source|origin(?!al)|platform|channel|domain|country|region|locale|location");
+
+    /** The last word decides: an order's customer is no order. */
+    private static final Pattern OCCASIONS = Pattern.compile(
+            "(session|sess|visit|order|purchase|transaction|txn|invoice|receipt|payment|cart|basket|checkout|booking"
+                    + "|reservation|shipment|ticket|click|clid|impression|event|message|request|push|fcm|apns)"
+                    + "(id|uuid|guid|key|token|no|nr|num|number|ref|code)?$");
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\s\\p{Z}_.$-]");
 
@@ -109,7 +119,17 @@ final class KnownColumns {
 
     static boolean mayNameBrand(String name) {
         return BRANDS.matcher(fold(name)).matches()
-                || WORDS_OF_BRANDS.matcher(fold(name)).find();
+                || WORDS_OF_BRANDS.matcher(fold(name)).find()
+                || WORDS_OF_ORIGINS.matcher(fold(name)).find();
+    }
+
+    static boolean namesOnlyOrigin(String name) {
+        return !usuallyNamesBrand(name) && !WORDS_OF_BRANDS.matcher(fold(name)).find();
+    }
+
+    /** Whether one person has any number of this type's values, so that two of them are no sign of two people. */
+    static boolean namesOccasions(String type) {
+        return OCCASIONS.matcher(fold(type)).find();
     }
 
     /** Takes a JSON field's path too. */

@@ -76,7 +76,9 @@ public final class Person {
             }
         }
         return ids.stream()
-                .filter(other -> other.isIssued() && !other.type().equals(id.type()))
+                .filter(other -> other.isIssued()
+                        && !other.type().equals(id.type())
+                        && !KnownColumns.namesOccasions(other.type()))
                 .toList();
     }
 

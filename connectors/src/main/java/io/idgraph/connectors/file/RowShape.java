@@ -69,10 +69,14 @@ final class RowShape {
                 .filter(i -> isName(cells.get(i)))
                 .map(i -> String.valueOf(columns.get(i).type()))
                 .toList();
-        // Somebody may have typed it into a form. If it is a header, the rows below it have nothing to link either.
+        // Somebody may have typed it into a form. If it is a header, its unnamed columns may hold row numbers.
+        // Those would pass for IDs, but not for emails or phones.
         boolean isLoneWord = cells.size() == columns.size()
                 && read.stream().filter(i -> !cells.get(i).isEmpty()).count() == 1
-                && typesNamed.stream().anyMatch(type -> type.equals("email") || type.equals("phone"));
+                && typesNamed.stream().anyMatch(type -> type.equals("email") || type.equals("phone"))
+                && read.stream()
+                        .allMatch(i -> NEVER_A_WORD.contains(
+                                String.valueOf(columns.get(i).type())));
         if (isLoneWord) {
             return false;
         }

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.client.Result;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class DeadLetters {
     private static final Logger LOG = LoggerFactory.getLogger(DeadLetters.class);
     private static final int UNCUT = Integer.MAX_VALUE;
+    private static final Pattern DEFAULT_TOPICS = Pattern.compile("(.+\\.)?idgraph-(.+-)?refused");
+    private static final Set<String> DENIALS = Set.of("forbidden", "forbidden_op", "other_tenant");
+    private static final String REASON = "idgraph.reason";
     private static final String ORIGIN = "idgraph.topic";
     private static final String DESTINATION = "idgraph.dead-letter-topic";
 
@@ -58,16 +63,24 @@ final class DeadLetters {
     /** Whether the record is a dead letter that nobody has copied to another topic, to have it tried again. */
     static boolean isInItsTopic(ConsumerRecord<?, ?> record) {
         boolean isThere = false;
+        boolean isAway = false;
         // The last refusal counts. Before 0.5.1 a letter named only its origin.
         for (Header header : record.headers()) {
             if (header.key().equals(ORIGIN)) {
-                isThere = !Arrays.equals(header.value(), textOf(record.topic()));
+                isAway = !Arrays.equals(header.value(), textOf(record.topic()));
+                isThere = isAway && (DEFAULT_TOPICS.matcher(record.topic()).matches() || wasDenied(record));
             } else if (header.key().equals(DESTINATION) && header.value() != null) {
                 // A mirror of a topic has its cluster's name in front.
-                isThere &= ("." + record.topic()).endsWith("." + new String(header.value(), UTF_8));
+                isThere = isAway && ("." + record.topic()).endsWith("." + new String(header.value(), UTF_8));
             }
         }
         return isThere;
+    }
+
+    /** Where in doubt, a stronger key must not carry out what a weaker one was denied. */
+    private static boolean wasDenied(ConsumerRecord<?, ?> letter) {
+        Header reason = letter.headers().lastHeader(REASON);
+        return reason != null && reason.value() != null && DENIALS.contains(new String(reason.value(), UTF_8));
     }
 
     /** Fails now, and not at the first refusal, if the brokers or the topic are missing. */
@@ -132,7 +145,7 @@ final class DeadLetters {
                 headers.add(header);
             }
         }
-        headers.add("idgraph.reason", textOf(letter.result().reason()));
+        headers.add(REASON, textOf(letter.result().reason()));
         headers.add("idgraph.message", textOf(letter.result().message()));
         headers.add(ORIGIN, textOf(refused.topic()));
         headers.add("idgraph.partition", textOf(refused.partition()));

@@ -19,15 +19,14 @@ import org.jspecify.annotations.Nullable;
  * no offset, it would pass over what is written to a new one, or after the group's offsets have expired.
  */
 final class FirstStart {
+    private static final String TIME = "time";
+
     private final Consumer<?, ?> consumer;
     private final PartitionEnds ends;
     private final SeenTopics seen;
     private final Function<Set<TopicPartition>, Map<TopicPartition, String>> labelsOf;
     private final KafkaSettings settings;
     private final InstantSource clock;
-
-    /** Kept between attempts, so that a wait for one partition costs the others no records. */
-    private final Map<TopicPartition, OffsetAndMetadata> found = new HashMap<>();
 
     private @Nullable Map<TopicPartition, OffsetAndMetadata> offsets;
 
@@ -46,7 +45,7 @@ final class FirstStart {
         this.clock = clock;
     }
 
-    /** In the form of committed offsets. Any other partition begins at its first record. May time out. */
+    /** Times, or in the form of committed offsets. Any other partition begins at its first record. May time out. */
     Map<TopicPartition, OffsetAndMetadata> offsets() {
         if (offsets == null) {
             offsets = settings.skipsOldRecords() ? seen.firstStart().orElseGet(this::propose) : Map.of();
@@ -68,28 +67,42 @@ final class FirstStart {
         return seen.firstStart().orElseThrow(() -> new TimeoutException("the group's first start cannot be read yet"));
     }
 
+    /** Waits for no partition: the others' ends would be forgotten in a restart, and what came meanwhile passed over. */
     private Map<TopicPartition, OffsetAndMetadata> bySetting(Set<TopicPartition> partitions) {
+        Duration age = settings.startingAge();
+        long since = Math.max(0, clock.millis() - (age == null ? 0 : age.toMillis()));
+        Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+        partitions.forEach(partition -> starts.put(partition, new OffsetAndMetadata(since, TIME)));
         // Asked for first, so that no offset counts for a topic that is made anew meanwhile.
         Map<TopicPartition, String> labels = labelsOf.apply(partitions);
-        Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>(ends.of(labels.keySet()));
-        Duration age = settings.startingAge();
-        if (age != null) {
-            long since = Math.max(0, clock.millis() - age.toMillis());
-            var times = starts.keySet().stream().collect(Collectors.toMap(partition -> partition, _ -> since));
-            consumer.offsetsForTimes(times, KafkaSettings.CALL_TIMEOUT).forEach((partition, first) -> {
-                if (first != null) {
-                    starts.put(partition, new OffsetAndMetadata(first.offset(), first.leaderEpoch(), ""));
-                }
-            });
-        }
-        starts.forEach((partition, at) -> found.putIfAbsent(
-                partition,
-                Positions.toStored(new OffsetAndMetadata(at.offset(), at.leaderEpoch(), labels.get(partition)), null)));
-        List<TopicPartition> missing =
-                partitions.stream().filter(it -> !found.containsKey(it)).toList();
-        if (!missing.isEmpty()) {
-            throw new TimeoutException("the brokers do not say where these end: " + missing);
-        }
-        return found;
+        (age == null ? ends.of(partitions) : atTimes(starts)).forEach((partition, at) -> {
+            String label = labels.get(partition);
+            if (label != null) {
+                starts.put(
+                        partition,
+                        Positions.toStored(new OffsetAndMetadata(at.offset(), at.leaderEpoch(), label), null));
+            }
+        });
+        return starts;
+    }
+
+    /** A partition that was offline at the first start has that time in place of an offset. */
+    static boolean isTime(OffsetAndMetadata start) {
+        return start.metadata().equals(TIME);
+    }
+
+    /** The offsets of these times. Leaves out a partition that is offline. */
+    Map<TopicPartition, OffsetAndMetadata> atTimes(Map<TopicPartition, OffsetAndMetadata> times) {
+        Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>(ends.of(times.keySet()));
+        Map<TopicPartition, Long> online = times.entrySet().stream()
+                .filter(time -> starts.containsKey(time.getKey()))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, time -> time.getValue().offset()));
+        consumer.offsetsForTimes(online, KafkaSettings.CALL_TIMEOUT).forEach((partition, first) -> {
+            if (first != null) {
+                starts.put(partition, new OffsetAndMetadata(first.offset(), first.leaderEpoch(), ""));
+            }
+        });
+        return starts;
     }
 }

@@ -51,6 +51,8 @@ final class Positions {
     private final KafkaSettings settings;
     private final InstantSource clock;
     private final Set<TopicPartition> unchecked = new HashSet<>();
+    /** Unchecked ones whose brokers did not answer. Asking at every poll would hold up the others. */
+    private final Set<TopicPartition> offline = new HashSet<>();
     /** For each partition that is being read, the metadata of its offsets. */
     private final Map<TopicPartition, String> labels = new HashMap<>();
 
@@ -59,6 +61,7 @@ final class Positions {
     private final Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>();
 
     private Instant checkedAt = Instant.EPOCH;
+    private Instant foundOfflineAt = Instant.EPOCH;
 
     /** Where a partition is read from, and the tenants that go on from before that. */
     record Start(OffsetAndMetadata offset, Map<String, Long> behind) {}
@@ -86,6 +89,7 @@ final class Positions {
 
     void revoked(Collection<TopicPartition> partitions) {
         partitions.forEach(unchecked::remove);
+        partitions.forEach(offline::remove);
         partitions.forEach(labels::remove);
         partitions.forEach(starts::remove);
         partitions.forEach(reached::remove);
@@ -163,11 +167,14 @@ final class Positions {
     /** Starts the partitions that are new here, and starts again those whose topics were made anew. */
     void check() {
         startUnchecked();
-        Instant now = clock.instant();
-        if (!labels.isEmpty() && Duration.between(checkedAt, now).abs().compareTo(TOPIC_CHECK_INTERVAL) >= 0) {
+        if (!labels.isEmpty() && isDueSince(checkedAt)) {
             labelsOf(labels.keySet()).forEach(this::relabel);
             checkedAt = clock.instant();
         }
+    }
+
+    private boolean isDueSince(Instant last) {
+        return Duration.between(last, clock.instant()).abs().compareTo(TOPIC_CHECK_INTERVAL) >= 0;
     }
 
     /**
@@ -235,7 +242,7 @@ final class Positions {
     private void startUnchecked() {
         try {
             Map<TopicPartition, OffsetAndMetadata> first = firstStart.offsets();
-            if (unchecked.isEmpty()) {
+            if (unchecked.isEmpty() || (offline.containsAll(unchecked) && !isDueSince(foundOfflineAt))) {
                 return;
             }
             Map<TopicPartition, OffsetAndMetadata> committed =
@@ -243,15 +250,19 @@ final class Positions {
             Map<TopicPartition, String> present = labelsOf(unchecked);
             Set<String> remade = remadeAmong(present);
             Map<TopicPartition, OffsetAndMetadata> withoutEpoch = new HashMap<>();
+            Map<TopicPartition, OffsetAndMetadata> times = new HashMap<>();
             present.forEach((partition, label) -> {
                 OffsetAndMetadata stored = committed.get(partition);
                 OffsetAndMetadata offset = stored == null ? null : fromStored(stored);
+                OffsetAndMetadata start = first.get(partition);
                 if (offset == null ? remade.contains(partition.topic()) : isOfOtherTopic(offset, label)) {
                     checked(partition, label);
                     startAnew(partition);
+                } else if (offset == null && start != null && FirstStart.isTime(start)) {
+                    times.put(partition, start);
                 } else if (offset == null) {
                     checked(partition, label);
-                    startWithoutOffset(partition, label, first.get(partition));
+                    startWithoutOffset(partition, label, start);
                 } else if (offset.leaderEpoch().isEmpty() && offset.offset() > 0) {
                     withoutEpoch.put(partition, offset);
                 } else {
@@ -259,6 +270,9 @@ final class Positions {
                     resume(partition, Objects.requireNonNull(stored));
                 }
             });
+            if (!times.isEmpty()) {
+                startAtTimes(times, present);
+            }
             if (!withoutEpoch.isEmpty()) {
                 // As after a tool's reset. The present leader's epoch vouches for all that is before its end.
                 ends.of(withoutEpoch.keySet()).forEach((partition, end) -> {
@@ -273,9 +287,19 @@ final class Positions {
         }
     }
 
+    private void startAtTimes(Map<TopicPartition, OffsetAndMetadata> times, Map<TopicPartition, String> present) {
+        offline.addAll(times.keySet());
+        firstStart.atTimes(times).forEach((partition, offset) -> {
+            checked(partition, Objects.requireNonNull(present.get(partition)));
+            startAt(partition, offset);
+        });
+        foundOfflineAt = clock.instant();
+    }
+
     private void checked(TopicPartition partition, String label) {
         labels.put(partition, label);
         unchecked.remove(partition);
+        offline.remove(partition);
     }
 
     /** And not of a tool that resets groups. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvRowsTest {
     @ParameterizedTest
@@ -392,6 +393,22 @@ class CsvRowsTest {
         assertThat(new TextFile(new ByteArrayInputStream(file.getBytes(UTF_8)), UTF_8).looksLikeJson())
                 .isFalse();
         assertThat(read(file)).containsExactly("4 0 [email:a@x.org]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"user_id", "anonymous_id", "device_id"})
+    void stopsAtASecondHeaderWhoseRowNumbersHaveNoName(String first) {
+        assertThatThrownBy(() -> read(first + ",email\n1,a@x.org\n,email\n0,b@x.org\n1,c@x.org"))
+                .hasMessageContaining("this header differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a file that was cut inside login 9995 is the same", withExceptions = AssertionError.class)
+    void readsAWholeLastRowWithTheShortestLoginAndNoLineBreak() throws IOException {
+        assertThat(read("email,login\n" + "a@x.org,1000\n".repeat(30) + "b@x.org,999"))
+                .last()
+                .asString()
+                .contains("login:999");
     }
 
     @Test

@@ -18,9 +18,11 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of a table's rows, its format and the names of its own types do not change the checks' verdict. */
 class SameVerdictTest {
@@ -124,6 +126,60 @@ class SameVerdictTest {
 
         assertThat(objections(lines, event.contains("userId") ? Format.SEGMENT : Format.NATIVE, ""))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"order_id", "session_id", "sessionid", "click_id", "push_token", "gclid", "txn"})
+    void aCustomersOrdersAndVisitsAreNoPeople(String type) throws IOException {
+        assertThat(objections(heavyUsers(), Format.CSV, type)).isEmpty();
+        assertThat(objections(
+                        csv("user_id,own,store_id", 600, i -> "u%d,k%d,%d".formatted(i / 2, i, i % 5)),
+                        Format.CSV,
+                        type))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"order_customer_id", "ticket_holder", "border_pass", "loyalty_card"})
+    void butWhoeverHasThemIs(String type) throws IOException {
+        assertThat(objections(heavyUsers(), Format.CSV, type)).anyMatch(it -> it.contains("staff"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"source", "channel", "country", "originalTimestamp"})
+    void aFewHaveASecondEmailFromElsewhere(String column) throws IOException {
+        assertThat(objections(tenLoginsAgainUnder(column), Format.CSV, "card")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"brand", "company_id", "source_system"})
+    void butASmallBusinessIsFound(String column) throws IOException {
+        assertThat(objections(tenLoginsAgainUnder(column), Format.CSV, "card"))
+                .anyMatch(it -> it.contains("among businesses"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "clerks beside members' numbers are the same", withExceptions = AssertionError.class)
+    void ordersUnderAnUnknownNameAreNoPeople() throws IOException {
+        assertThat(objections(heavyUsers(), Format.CSV, "bestellung")).isEmpty();
+    }
+
+    /** It differs in each event, so that the checks would keep them all. */
+    @Test
+    void segmentsOriginalTimeIsNotKeptAsABrand() {
+        assertThat(KnownColumns.mayNameBrand("originalTimestamp")).isFalse();
+    }
+
+    private static String heavyUsers() {
+        return csv("user_id,own", 375, i -> "u%d,k%d".formatted(i < 75 ? i / 25 : i, i));
+    }
+
+    private static String tenLoginsAgainUnder(String column) {
+        return csv("user_id,email,own," + column, 310, i -> "u%d,%s,,b%d".formatted(i % 300, email(i), i / 300));
+    }
+
+    private static String csv(String header, int count, IntFunction<String> row) {
+        return IntStream.range(0, count).mapToObj(row).collect(joining("\n", header + "\n", "\n"));
     }
 
     /** The table's rows follow sound ones, precede them, or are mixed in. */

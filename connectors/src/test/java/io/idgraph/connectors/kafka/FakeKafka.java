@@ -52,6 +52,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     /** These topics may be described, but neither read nor committed. */
     final Set<String> denied = new HashSet<>();
 
+    /** No broker says where these end. */
+    final Set<TopicPartition> leaderless = new HashSet<>();
+
     byte[] header = new byte[0];
     Headers moreHeaders = new RecordHeaders();
     /** How many times smaller the records travel than they are. */
@@ -252,7 +255,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     }
 
     Map<TopicPartition, OffsetAndMetadata> ends(Set<TopicPartition> partitions) {
-        return partitions.stream().collect(Collectors.toMap(it -> it, it -> {
+        return partitions.stream().filter(it -> !leaderless.contains(it)).collect(Collectors.toMap(it -> it, it -> {
             int end = logs.get(it).size();
             return new OffsetAndMetadata(end, epochAt(it, end), "");
         }));

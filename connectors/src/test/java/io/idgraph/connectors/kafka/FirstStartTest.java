@@ -3,6 +3,7 @@ package io.idgraph.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -34,6 +35,38 @@ class FirstStartTest extends FeedFixture {
         steps(3);
 
         assertThat(saved).containsExactlyInAnyOrder("added0", "added1", "other0");
+    }
+
+    @Test
+    void anOfflinePartitionHoldsUpNoOther() {
+        kafka.leaderless.add(down);
+        start(LATEST);
+        steps(2);
+
+        kafka.produce(well, 1, "meanwhile");
+        steps(3);
+
+        assertThat(saved).containsExactly("meanwhile2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOfflinePartitionBeginsAtTheTimeOfTheFirstStart(boolean isRestarted) {
+        now = Instant.ofEpochSecond(2);
+        kafka.leaderless.add(well);
+        start(LATEST);
+        steps(2);
+
+        kafka.leaderless.clear();
+        kafka.produce(well, 1, "meanwhile");
+        now = now.plus(Duration.ofHours(1));
+        if (isRestarted) {
+            kafka.rebalance(List.of());
+            start(LATEST);
+        }
+        steps(4);
+
+        assertThat(saved).containsExactly("meanwhile2");
     }
 
     @Test

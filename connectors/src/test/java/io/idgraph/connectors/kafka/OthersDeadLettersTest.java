@@ -1,5 +1,6 @@
 package io.idgraph.connectors.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.client.Result;
@@ -8,8 +9,12 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The topic that is read, "well", holds what another source has refused. */
 class OthersDeadLettersTest extends FeedFixture {
@@ -48,6 +53,36 @@ class OthersDeadLettersTest extends FeedFixture {
         read(headersOfALetter("well", "refused-by-other").remove("idgraph.dead-letter-topic"));
 
         assertThat(saved).containsExactly("letter0");
+    }
+
+    @Test
+    void andOneThatDoesNotNameItsTopicInATopicForRetries() {
+        read(headersOfAnOldLetter("unknown_tenant"));
+
+        assertThat(saved).containsExactly("letter0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"idgraph-refused", "idgraph-shop-refused", "east.idgraph-refused"})
+    void butNotInATopicWithADefaultName(String topic) {
+        var letter = new ConsumerRecord<>(topic, 0, 0, "", "");
+        headersOfAnOldLetter("unknown_tenant").forEach(letter.headers()::add);
+
+        assertThat(DeadLetters.isInItsTopic(letter)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it may as well be in its dead-letter topic", withExceptions = AssertionError.class)
+    void aDeniedOldLetterInATopicForRetriesIsRead() {
+        read(headersOfAnOldLetter("forbidden_op"));
+
+        assertThat(saved).containsExactly("letter0");
+    }
+
+    private static Headers headersOfAnOldLetter(String reason) {
+        return new RecordHeaders()
+                .add("idgraph.reason", reason.getBytes(UTF_8))
+                .add("idgraph.topic", "events".getBytes(UTF_8));
     }
 
     private void read(Headers headers) {
