@@ -155,6 +155,8 @@ public record KafkaSettings(
     Map<String, Object> producer() {
         Map<String, Object> config = new HashMap<>();
         config.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 16 << 20);
+        // A new producer's second batch could overtake a first that is too large, whose parts are then out of order.
+        config.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
         config.putAll(properties);
         // Both clients have this setting, but a consumer's interceptor would keep the producer from starting.
         config.remove(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG);
