@@ -157,6 +157,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [field-benchmark](field-benchmark.md): traffic as a real service gets it.
 - [varied-mix](varied-mix.md): a second mix, against overfitting.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes of 0.4.0 cost.
+- [cost-of-level-2](cost-of-level-2.md): the same for those since 0.5.0.
+- [archive-limits](archive-limits.md): what a restore cannot tell from an archive.
 - [duel](duel.md): the comparison with Valkey.
 
 ## Testing

@@ -102,7 +102,7 @@ final class Shipment {
         var name = new LogObjectName(
                 destination.cluster(),
                 shard.id(),
-                context.directory().nowMillis(), // It is pruned by this date, so a disputed clock must wait.
+                context.directory().lateMillis(),
                 sequence,
                 context.loop().random().nextInt());
         return destination

@@ -14,6 +14,9 @@ public interface Directory {
     /** The same, or this machine's time while no clocks agree. For what is safe by any clock that runs. */
     long roughMillis();
 
+    /** The agreed time, or else that of the fastest clock. For dates by which something is later removed. */
+    long lateMillis();
+
     /** The time, if most of the whole cluster's clocks show it. For what cannot be undone. */
     OptionalLong sureMillis();
 

@@ -82,6 +82,13 @@ public final class ClusterClock {
         return agreed == null ? OptionalLong.empty() : OptionalLong.of(nowMillis());
     }
 
+    long fastestMillis() {
+        return loop.millis()
+                + readings.values().stream()
+                        .mapToLong(reading -> reading.span().middle())
+                        .reduce(ownOffset(), Math::max);
+    }
+
     /** The time, if most of the whole cluster's clocks show it. */
     OptionalLong sureMillis() {
         return ofCluster() == null ? OptionalLong.empty() : agreedMillis();

@@ -75,6 +75,11 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+    public long lateMillis() {
+        return clock.agreedMillis().orElseGet(clock::fastestMillis);
+    }
+
+    @Override
     public OptionalLong sureMillis() {
         return clock.sureMillis();
     }
