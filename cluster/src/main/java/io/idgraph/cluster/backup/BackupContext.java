@@ -25,7 +25,7 @@ public record BackupContext(
     }
 
     SnapshotId newSnapshotId(long cluster, TenantEntry tenant) {
-        return SnapshotId.begin(cluster, tenant.lineage().id(), directory.roughMillis(), loop.random());
+        return SnapshotId.begin(cluster, tenant.lineage().id(), directory.lateMillis(), loop.random());
     }
 
     long deadline() {

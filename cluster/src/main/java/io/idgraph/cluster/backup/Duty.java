@@ -143,6 +143,6 @@ final class Duty {
     private Retention retention() {
         long keepMillis = context.catalog().setting().keepMillis();
         OptionalLong sure = context.directory().sureMillis();
-        return new Retention(sure.orElseGet(context.directory()::roughMillis), keepMillis, sure.isPresent());
+        return new Retention(sure.orElseGet(context.directory()::lateMillis), keepMillis, sure.isPresent());
     }
 }

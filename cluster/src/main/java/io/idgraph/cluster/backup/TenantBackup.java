@@ -156,12 +156,6 @@ final class TenantBackup {
         if (listing == null) {
             return list().thenCompose(_ -> take());
         }
-        // Its date says when those before it may go.
-        long now = context.directory().roughMillis();
-        if (context.directory().sureMillis().isEmpty()
-                && listing.saved().stream().anyMatch(saved -> saved.id().begunMillis() > now)) {
-            return ServiceException.failed(Failure.UNAVAILABLE, "too few of the cluster's clocks agree on its date");
-        }
         var id = context.newSnapshotId(cluster, tenant);
         boolean wasNeeded = needsNewStart;
         needsNewStart = false;
