@@ -13,14 +13,46 @@ import java.util.concurrent.CompletableFuture;
  * Which folders of its archive count for a cluster's own tenants, in a census and in a recovery alike.
  *
  * @param ownClusters see {@link BackupCatalog#ownClusters}
+ * @param gone see {@link #goneFrom}
  */
-public record OwnFolders(Archive archive, Registers registers, List<Long> ownClusters, boolean isWriting) {
+public record OwnFolders(
+        Archive archive, Registers registers, List<Long> ownClusters, List<Long> gone, boolean isWriting) {
     public static CompletableFuture<OwnFolders> read(Archives archives, BackupCatalog catalog) {
         BackupSetting setting = catalog.setting();
         List<Long> own = catalog.ownClusters();
         Archive archive = archives.open(setting.url());
         return Registers.read(archive)
-                .thenApply(registers -> new OwnFolders(archive, registers, own, setting.writes()));
+                .thenCompose(registers -> goneFrom(archive, catalog)
+                        .thenApply(gone -> new OwnFolders(archive, registers, own, gone, setting.writes())));
+    }
+
+    /**
+     * The cluster's earlier folders that were deleted, or lie at another URL. Only other folders show that, since without
+     * any the archive may not be mounted.
+     */
+    public static CompletableFuture<List<Long>> goneFrom(Archive archive, BackupCatalog catalog) {
+        long written = catalog.setting().cluster();
+        List<Long> own = catalog.ownClusters();
+        return archive.clusters()
+                .thenApply(present -> own.stream()
+                        .filter(cluster -> cluster != written && !present.isEmpty() && !present.contains(cluster))
+                        .toList());
+    }
+
+    /** Whether the folder may have begun after the one that a cold backup names. Those of two URLs have no order. */
+    public boolean mayFollowBackup(long cluster) {
+        return ownClusters.isEmpty() || cluster > ownClusters.getLast() || (isWriting && !gone.isEmpty());
+    }
+
+    /** As {@link #doubtAfter}, for a tenant of a cold backup. It takes 0 if no snapshot was found. */
+    public Optional<String> doubtAfterBackup(long cluster) {
+        if (gone.isEmpty()) {
+            return doubtAfter(Math.max(cluster, own()));
+        }
+        return cluster != 0
+                ? doubtAfter(cluster)
+                : Optional.of("the archive " + archive.url() + " lacks the folder "
+                        + ArchivePaths.number(gone.getFirst()) + ", and no later one has a snapshot of it");
     }
 
     /** The last that the cluster has written to, or 0. */

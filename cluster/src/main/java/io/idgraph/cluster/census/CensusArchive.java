@@ -20,6 +20,7 @@ import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.platform.Loop;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,11 +117,7 @@ final class CensusArchive {
     private CompletableFuture<Map<Integer, Reach>> inAllFolders(
             OpenCensus census, List<ShardReport> reports, List<Case> tenants) {
         return OwnFolders.read(archives, backups)
-                .thenCompose(folders -> new ReachSearch(
-                                folders.archive(),
-                                census,
-                                reports,
-                                latest -> folders.doubtAfter(Math.max(latest, folders.own())))
+                .thenCompose(folders -> new ReachSearch(folders.archive(), census, reports, folders::doubtAfterBackup)
                         .find(tenants.stream()
                                 .map(tenant -> soughtIn(folders, tenant))
                                 .toList()));
@@ -135,29 +132,37 @@ final class CensusArchive {
         }
         Stream<TenantFolder> later = folders.sourcesOf(listed).stream()
                 .map(Registers.Source::folder)
-                .filter(folder -> folder.cluster() > folders.own());
+                .filter(folder -> folders.mayFollowBackup(folder.cluster()));
         return new Sought(
-                listed.id(), Stream.concat(later, ownFoldersOf(listed)).toList(), folders.removalsOf(listed));
+                listed.id(),
+                Stream.concat(later, ownFoldersOf(listed, folders.gone()))
+                        .distinct()
+                        .sorted(Comparator.comparingLong(TenantFolder::cluster).reversed())
+                        .toList(),
+                folders.removalsOf(listed));
     }
 
     private CompletableFuture<Map<Integer, Reach>> inOwnFolders(
             OpenCensus census, List<ShardReport> reports, List<Case> tenants) {
         Archive archive = archives.open(backups.setting().url());
-        return new ReachSearch(archive, census, reports, _ -> Optional.empty())
-                .find(tenants.stream()
-                        .flatMap(tenant -> Stream.ofNullable(tenant.listed()))
-                        .filter(listed -> !listed.isStandIn())
-                        .map(listed -> new Sought(
-                                listed.id(),
-                                ownFoldersOf(listed).toList(),
-                                ownFoldersOf(listed)
-                                        .map(folder -> new ArchivedBars(archive, folder.cluster(), folder.lineage()))
-                                        .toList()))
-                        .toList());
+        return OwnFolders.goneFrom(archive, backups)
+                .thenCompose(gone -> new ReachSearch(archive, census, reports, _ -> Optional.empty())
+                        .find(tenants.stream()
+                                .flatMap(tenant -> Stream.ofNullable(tenant.listed()))
+                                .filter(listed -> !listed.isStandIn())
+                                .map(listed -> new Sought(
+                                        listed.id(),
+                                        ownFoldersOf(listed, gone).toList(),
+                                        ownFoldersOf(listed, gone)
+                                                .map(folder ->
+                                                        new ArchivedBars(archive, folder.cluster(), folder.lineage()))
+                                                .toList()))
+                                .toList()));
     }
 
-    private Stream<TenantFolder> ownFoldersOf(TenantEntry tenant) {
+    private Stream<TenantFolder> ownFoldersOf(TenantEntry tenant, List<Long> gone) {
         return backups.ownClusters().stream()
+                .filter(cluster -> !gone.contains(cluster))
                 .map(cluster -> new TenantFolder(cluster, tenant.lineage().id()));
     }
 
