@@ -192,7 +192,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- The optimising compiler of JDK 25.0.3 can crash on this method. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:CompileCommand=quiet -XX:CompileCommand=exclude,io.idgraph.control.catalog.Catalog::apply</argLine>
           <!-- One JVM for each four cores, and one at least. -->
           <forkCount>0.25C</forkCount>
         </configuration>

@@ -32,10 +32,10 @@ final class LastRelease {
     }
 
     /** Only its own checker knows its rules, which hold until an upgrade is finalized. */
-    static void check(LocalCluster cluster, int seconds) throws IOException, InterruptedException {
+    static void check(LocalCluster cluster, int events) throws IOException, InterruptedException {
         String urls = cluster.urls().stream().map(Object::toString).collect(Collectors.joining(","));
-        boolean passed = succeeds("./idgraph check --url %s --key=%s --clients 2 --seconds %d"
-                .formatted(urls, cluster.adminKey(), seconds));
+        boolean passed = succeeds("./idgraph check --url %s --key=%s --clients 2 --events %d"
+                .formatted(urls, cluster.adminKey(), events));
         assertThat(passed).as(Files.readString(LOG)).isTrue();
     }
 

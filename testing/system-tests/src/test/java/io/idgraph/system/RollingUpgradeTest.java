@@ -97,7 +97,7 @@ class RollingUpgradeTest {
 
         underApplications(() -> {
             goForwardBackAndForward(() -> {
-                LastRelease.check(cluster, 4);
+                LastRelease.check(cluster, 20_000);
                 changeAndRestore(archive);
             });
             finalizeUpgrade();
