@@ -1,6 +1,8 @@
 package io.idgraph.client;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param wereCut those of {@code wereHeld} that had been linked until a block cut them
  * @param within those of {@code linked} whose ends were in one profile already. Empty before the fifth edition of the rules
  * @param introductions those of {@code linked} that introduced a login and an email. The same holds
- * @param linkedUntil for each of {@code wereHeld}, and each pair of an unlink or a hold. Empty before that edition too
+ * @param before for those of {@code linked} that were held or introduced, and each pair of an unlink or a hold. The same holds
  */
 public record LogEntry(
         long position,
@@ -30,7 +32,7 @@ public record LogEntry(
         List<List<String>> wereCut,
         List<List<String>> within,
         List<List<String>> introductions,
-        List<LinkedUntil> linkedUntil) {
+        List<Before> before) {
     public LogEntry(
             long position,
             String op,
@@ -60,6 +62,26 @@ public record LogEntry(
                 List.of());
     }
 
-    /** The position is of the entry that ended the pair's link, or 0 if it had none since it was last retracted */
-    public record LinkedUntil(List<String> pair, long position) {}
+    /**
+     * What a pair was until the entry.
+     *
+     * @param linkedUntil the position that ended its link, or 0 if it had none since it was last retracted
+     * @param was any of {@code doubted}, {@code deferred} and {@code introduced}
+     */
+    public record Before(List<String> pair, long linkedUntil, List<String> was) {}
+
+    Optional<Before> stateOf(List<String> pair) {
+        return before.stream().filter(each -> each.pair().containsAll(pair)).findFirst();
+    }
+
+    /** As it spells them. */
+    List<List<String>> allPairs() {
+        List<List<String>> pairs = new ArrayList<>();
+        for (int i = 0; i < identifiers.size(); i++) {
+            for (String later : identifiers.subList(i + 1, identifiers.size())) {
+                pairs.add(List.of(identifiers.get(i), later));
+            }
+        }
+        return pairs;
+    }
 }

@@ -2,7 +2,6 @@ package io.idgraph.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -27,13 +26,6 @@ record PairNames(boolean hashedEmails) {
     }
 
     List<List<String>> ofAllPairs(LogEntry entry) {
-        List<String> ends = of(entry.identifiers());
-        List<List<String>> pairs = new ArrayList<>();
-        for (int i = 0; i < ends.size(); i++) {
-            for (String later : ends.subList(i + 1, ends.size())) {
-                pairs.add(List.of(ends.get(i), later));
-            }
-        }
-        return pairs;
+        return entry.allPairs().stream().map(this::of).toList();
     }
 }

@@ -26,6 +26,7 @@ public final class Reversal {
     public interface Graph extends Revert.EffectiveLog {
         long position();
 
+        /** In as few requests as it can. */
         List<Result> send(List<Event> events);
 
         List<Optional<String>> profileIds(List<String> identifiers);
@@ -171,21 +172,22 @@ public final class Reversal {
 
     /** Returns false if the cluster knows no holds. The retries then link nothing. */
     private boolean rejudge(List<Event> events) {
-        List<Result> answers = inRequests(events, graph::send);
+        List<Result> answers = graph.send(events);
         boolean isKnown = !"unknown_op".equals(answers.get(0).reason());
         isComplete &= !isKnown || answers.stream().allMatch(Result::isSaved);
         return isKnown;
     }
 
     private List<Result> send(List<Event> events) {
-        List<Result> answers = inRequests(events, graph::send);
+        List<Result> answers = events.isEmpty() ? List.of() : graph.send(events);
         isComplete &= answers.stream().allMatch(Result::isSaved);
         return answers;
     }
 
     private static List<Event> eventsOf(Welds.Retrial retrial, String id) {
         List<Event> events = new ArrayList<>();
-        retrial.welds().forEach(weld -> events.add(new Event("hold", id, null, weld.pair())));
+        retrial.welds()
+                .forEach(weld -> events.add(new Event("hold", Revert.idWith(id, weld.was()), null, weld.pair())));
         retrial.tries().forEach(pair -> events.add(new Event("retry", id, null, pair)));
         return events;
     }

@@ -21,17 +21,20 @@ public final class Revert {
 
     static final String ID_OF_WELD = ID + "weld-";
 
-    private static final Pattern ANY_ID = Pattern.compile("(" + ID + "|" + ID_OF_NEW + "|" + ID_OF_WELD + ")[0-9]+");
+    private static final Pattern ANY_ID =
+            Pattern.compile("(" + ID + "|" + ID_OF_NEW + "|" + ID_OF_WELD + ")[0-9]+(-[a-z]+)*");
 
     /** A pair to retract, with the positions at which the range first and last held or linked it. */
-    record Wrong(List<String> pair, long since, long position, boolean isLinked, boolean isNew) {
+    record Wrong(List<String> pair, long since, long position, boolean isLinked, boolean isNew, List<String> was) {
         Event unlink() {
-            return new Event("unlink", (isNew ? ID_OF_NEW : ID) + position, null, pair);
+            return new Event("unlink", idWith((isNew ? ID_OF_NEW : ID) + position, was), null, pair);
         }
 
         /** Release 0.5.0 had one form of ID, and a second run must send what the first did. */
         Wrong afterUnlink(LogEntry entry) {
-            return (ID + position).equals(entry.id()) ? new Wrong(pair, since, position, isLinked, false) : this;
+            return (ID + position).equals(entry.id())
+                    ? new Wrong(pair, since, position, isLinked, false, List.of())
+                    : this;
         }
     }
 
@@ -51,6 +54,8 @@ public final class Revert {
     private final Set<List<String>> older = new HashSet<>();
     /** Unlinked in the range by an entry that does not say whether they were linked. */
     private final Set<List<String>> unlinkedBlindly = new HashSet<>();
+    /** Linked or held since, and perhaps linked when the range began. */
+    private final Set<List<String>> unclear = new HashSet<>();
 
     private final Map<List<String>, Event> restorations = new LinkedHashMap<>();
     private final Set<List<String>> spared = new HashSet<>();
@@ -76,14 +81,30 @@ public final class Revert {
 
     /** The same, with {@code hashed_emails} as the tenant's policy has it. */
     public static Revert plan(LogRange range, EffectiveLog log, long keptFrom, long end, boolean hashedEmails) {
-        var revert = new Revert(range, new PairNames(hashedEmails));
+        var names = new PairNames(hashedEmails);
         var reader = new RangeReader(log, keptFrom, end);
-        reader.read(range, entry -> revert.take(entry, true), entry -> revert.take(entry, false));
-        if (revert.entries > 0) {
-            reader.after(revert.readThrough).forEach(entry -> revert.take(entry, false));
+        Revert revert = new Revert(range, names).read(reader);
+        if (revert.unclear.isEmpty()) {
+            return revert;
         }
-        revert.addLaterBlocks();
-        return revert;
+        var traced = new Revert(range, names);
+        revert.unclear.forEach(name -> traced.earlierLinks.trace(name, keptFrom == 1));
+        try {
+            reader.after(keptFrom - 1)
+                    .takeWhile(entry -> entry.position() < revert.first)
+                    .forEach(traced.earlierLinks::follow);
+        } catch (IdgraphException e) {
+            if (e.status() != 410) {
+                throw e;
+            }
+            return revert;
+        }
+        return traced.read(reader);
+    }
+
+    /** The cluster puts back what the words say. */
+    static String idWith(String id, List<String> was) {
+        return was.isEmpty() ? id : id + "-" + String.join("-", was);
     }
 
     /** Held pairs come first, since a split has them tried again. Sending one twice changes nothing. */
@@ -142,6 +163,10 @@ public final class Revert {
         return retracted != null && entry.position() <= retracted.position();
     }
 
+    boolean reverts(LogEntry entry) {
+        return first <= entry.position() && entry.position() <= last && isOfKey(entry);
+    }
+
     boolean wasLinkedBefore(List<String> name) {
         return older.contains(name);
     }
@@ -158,6 +183,19 @@ public final class Revert {
         return first;
     }
 
+    private Revert read(RangeReader reader) {
+        reader.read(range, entry -> take(entry, true), entry -> take(entry, false));
+        if (entries > 0) {
+            reader.after(readThrough).forEach(entry -> take(entry, false));
+        }
+        addLaterBlocks();
+        return this;
+    }
+
+    private boolean isOfKey(LogEntry entry) {
+        return range.keyId() == null || range.keyId().equals(entry.keyId());
+    }
+
     private void take(LogEntry entry, boolean isInRange) {
         readThrough = entry.position();
         if (isInRange) {
@@ -166,10 +204,9 @@ public final class Revert {
         } else if (first == 0) {
             return;
         }
-        boolean isOfKey = range.keyId() == null || range.keyId().equals(entry.keyId());
+        boolean isOfKey = isOfKey(entry);
         boolean isReverted = isInRange && isOfKey;
         entries += isReverted ? 1 : 0;
-        earlierLinks.follow(entry);
         switch (entry.op()) {
             case "block" -> takeBlock(entry, isInRange);
             case "unblock" -> names.of(entry.identifiers()).forEach(stillBlocked::remove);
@@ -181,6 +218,7 @@ public final class Revert {
                 retract(entry, pair, false);
             }
         }
+        earlierLinks.follow(entry);
     }
 
     private void takeBlock(LogEntry entry, boolean isInRange) {
@@ -192,7 +230,10 @@ public final class Revert {
 
     private void takeLink(LogEntry entry, List<String> pair, boolean isInRange, boolean isOfKey) {
         List<String> name = names.of(pair);
-        long until = earlierLinks.endOf(entry, pair);
+        long until = earlierLinks.beforeLink(entry, pair);
+        if (until == EarlierLinks.UNKNOWN || unlinkedBlindly.contains(name)) {
+            unclear.add(name);
+        }
         noteEndOfLink(name, until);
         restorations.remove(name);
         if (!isInRange || !isOfKey) {
@@ -216,23 +257,33 @@ public final class Revert {
     private void takeCut(LogEntry entry, boolean isReverted) {
         if (hasSent(entry)) {
             wrong.computeIfPresent(names.of(entry.identifiers()), (name, each) -> each.afterUnlink(entry));
-            for (LogEntry.LinkedUntil cut : entry.linkedUntil()) {
-                List<String> name = names.of(cut.pair());
-                if (cut.position() == entry.position() && older.contains(name) && !linkedByOthers.contains(name)) {
-                    long ts = Objects.requireNonNull(entry.ts());
-                    restorations.put(name, new Event("release", ID + entry.position(), ts, cut.pair()));
-                }
-            }
+            entry.allPairs().forEach(pair -> takeOtherRevert(entry, pair));
         } else if (!isReverted) {
             for (List<String> name : names.ofAllPairs(entry)) {
                 older.remove(name);
                 linkedByOthers.remove(name);
                 restorations.remove(name);
             }
-        } else if (entry.linkedUntil().isEmpty()) {
-            unlinkedBlindly.addAll(names.ofAllPairs(entry));
         } else {
-            entry.linkedUntil().forEach(cut -> noteEndOfLink(names.of(cut.pair()), cut.position()));
+            for (List<String> pair : entry.allPairs()) {
+                long until = earlierLinks.beforeCut(entry, pair);
+                noteEndOfLink(names.of(pair), until);
+                if (until == EarlierLinks.UNKNOWN) {
+                    unlinkedBlindly.add(names.of(pair));
+                }
+            }
+        }
+    }
+
+    private void takeOtherRevert(LogEntry cut, List<String> pair) {
+        List<String> name = names.of(pair);
+        if (linkedByOthers.contains(name) || wrong.containsKey(name)) {
+            return;
+        }
+        if (older.contains(name) && earlierLinks.beforeCut(cut, pair) == cut.position()) {
+            restorations.put(name, new Event("release", ID + cut.position(), Objects.requireNonNull(cut.ts()), pair));
+        } else if (unclear.contains(name)) {
+            doubts.add(pair);
         }
     }
 
@@ -250,11 +301,15 @@ public final class Revert {
         List<String> name = names.of(pair);
         Wrong before = wrong.get(name);
         if (before == null && unlinkedBlindly.contains(name)) {
+            unclear.add(name);
             doubts.add(pair);
         }
         long since = before == null ? entry.position() : before.since();
         boolean isNew = before == null ? !entry.wereHeld().contains(pair) : before.isNew();
-        wrong.put(name, new Wrong(pair, since, entry.position(), isLinked, isNew));
+        List<String> was = before != null && (before.isLinked() || !before.was().isEmpty())
+                ? before.was()
+                : entry.stateOf(pair).map(LogEntry.Before::was).orElse(List.of());
+        wrong.put(name, new Wrong(pair, since, entry.position(), isLinked, isNew, was));
     }
 
     /** Repair blocks a hub only after the entries that made it one. */

@@ -21,9 +21,10 @@ import java.util.stream.Stream;
  */
 final class Welds {
     private static final int SUSPECTS_KEPT_MAX = 10_000;
+    private static final List<String> DEFERRED = List.of("deferred");
 
     /** It {@code wasHeld} only if all its profile's links are known, so that it surely is one. */
-    record Weld(List<String> pair, long position, boolean isWithin, boolean wasHeld) {}
+    record Weld(List<String> pair, long position, boolean isWithin, boolean wasHeld, List<String> was) {}
 
     /** One profile's welds, and the pairs to try once those are held, in the order in which they came. */
     record Retrial(List<Weld> welds, List<List<String>> tries) {}
@@ -39,10 +40,8 @@ final class Welds {
         final Map<List<String>, Held> heldSince = new LinkedHashMap<>();
         final List<Weld> welds = new ArrayList<>();
         long firstWrong = Long.MAX_VALUE;
-        /** From then on a wrong pair of its login and email may have made an introduction final. */
+        /** From then on a wrong pair has made an introduction final. */
         long finalFrom = Long.MAX_VALUE;
-        /** The last weld without which it falls apart. 0 at level 1, where a retry would link a rival inside the merge. */
-        long lastJoin;
 
         long lastCut;
         int wrongEnds;
@@ -111,12 +110,15 @@ final class Welds {
                         .toList());
     }
 
-    /** The pairs that came before a weld, and that only the wrong merge may have held. */
+    /** The pairs that only the wrong merge may have held. At level 1 there is no hold, so a retry would link them inside it. */
     private static Stream<Held> rivalsIn(Touched profile) {
+        boolean takesHolds =
+                !profile.introductions.isEmpty() || profile.welds.stream().anyMatch(Weld::isWithin);
         return profile.heldSince.entrySet().stream()
-                .filter(held -> !profile.linkedSince.containsKey(held.getKey()))
-                .map(Map.Entry::getValue)
-                .filter(held -> profile.firstWrong <= held.position() && held.position() < profile.lastJoin);
+                .filter(held -> takesHolds
+                        && !profile.links.contains(held.getKey())
+                        && !profile.linkedSince.containsKey(held.getKey()))
+                .map(Map.Entry::getValue);
     }
 
     /** The pairs that may be welds once an unblock brings them back unjudged. */
@@ -167,7 +169,7 @@ final class Welds {
             profilesOf(wrong.pair()).forEach(profile -> {
                 profile.wrongEnds++;
                 profile.firstWrong = Math.min(profile.firstWrong, wrong.since());
-                if (haveLoginAndEmail(wrong.pair()) && isStillConnected(wrong)) {
+                if (wrong.was().contains("introduced") && isStillConnected(wrong)) {
                     profile.finalFrom = Math.min(profile.finalFrom, wrong.since());
                 }
             });
@@ -214,7 +216,7 @@ final class Welds {
     private void noteIfBlocked(LogEntry entry, List<String> pair) {
         List<String> name = names.of(pair);
         if (neededOthers(entry, pair) && plan.hasBlockedEnd(name) && !plan.wasLinkedBefore(name)) {
-            cutByBlocks.put(name, new Weld(pair, entry.position(), true, false));
+            cutByBlocks.put(name, new Weld(pair, entry.position(), true, false, DEFERRED));
         }
     }
 
@@ -237,7 +239,6 @@ final class Welds {
     private void dateLinks() {
         var earlierLinks = new EarlierLinks(names);
         log().forEach(entry -> {
-            earlierLinks.follow(entry);
             if (entry.op().equals("release")) {
                 profilesOf(entry.identifiers())
                         .forEach(profile -> names.ofAllPairs(entry).forEach(profile.linkedSince::remove));
@@ -247,38 +248,50 @@ final class Welds {
                 for (List<String> pair : entry.linked()) {
                     profilesOf(pair)
                             .findFirst()
-                            .ifPresent(profile -> date(profile, entry, pair, earlierLinks.endOf(entry, pair)));
+                            .ifPresent(profile -> date(profile, entry, pair, earlierLinks.beforeLink(entry, pair)));
                 }
-                entry.held().stream()
-                        .filter(pair -> !plan.undoes(entry, pair))
-                        .forEach(pair -> noteHeld(new Held(pair, entry.position())));
+                if (entry.op().equals("link") && !plan.reverts(entry)) {
+                    entry.allPairs().forEach(pair -> noteHeld(new Held(pair, entry.position())));
+                }
             }
+            earlierLinks.follow(entry);
         });
     }
 
     private void noteHeld(Held held) {
         profilesOf(held.pair())
-                .filter(suspected::contains)
-                .forEach(profile -> profile.heldSince.put(names.of(held.pair()), held));
+                .filter(profile -> suspected.contains(profile) && profile.firstWrong <= held.position())
+                .forEach(profile -> profile.heldSince.putIfAbsent(names.of(held.pair()), held));
     }
 
     private void date(Touched profile, LogEntry entry, List<String> pair, long linkedUntil) {
         List<String> name = names.of(pair);
         Weld before = profile.linkedSince.get(name);
         boolean isWithin = entry.within().contains(pair);
+        // In doubt it must not pass where a blocked pair would not.
+        List<String> was = entry.stateOf(pair)
+                .map(LogEntry.Before::was)
+                .orElse(entry.wereHeld().contains(pair) ? DEFERRED : List.of());
         if (entry.introductions().contains(pair)) {
             profile.introductions.add(name);
         }
         if (before != null && entry.wereCut().contains(pair)) {
             // An unblock brings a pair back unjudged, so a weld stays one.
             long position = isWithin && !before.isWithin() ? entry.position() : before.position();
-            profile.linkedSince.put(name, new Weld(pair, position, isWithin || before.isWithin(), before.wasHeld()));
+            profile.linkedSince.put(
+                    name,
+                    new Weld(
+                            pair,
+                            position,
+                            isWithin || before.isWithin(),
+                            before.wasHeld(),
+                            isWithin ? was : before.was()));
         } else if (!plan.wasLinkedBefore(name)
                 && !plan.undoes(entry, pair)
                 && (before != null || linkedUntil < plan.firstPosition())) {
             boolean wasHeld = entry.wereHeld().contains(pair) && !profile.isTruncated;
             profile.linkedSince.remove(name);
-            profile.linkedSince.put(name, new Weld(pair, entry.position(), isWithin, wasHeld));
+            profile.linkedSince.put(name, new Weld(pair, entry.position(), isWithin, wasHeld, was));
         }
     }
 
@@ -309,7 +322,6 @@ final class Welds {
                         || (profile.introductions.contains(name) && !joinsLoginAndEmail(profile, name, without));
                 if (neededOthers && link.position() >= profile.firstWrong && !without.joins(name)) {
                     profile.welds.add(link);
-                    profile.lastJoin = link.isWithin() ? link.position() : profile.lastJoin;
                 } else if (link.isWithin() && link.position() >= profile.finalFrom) {
                     profile.welds.add(link);
                 } else if (profile.links.contains(name)) {

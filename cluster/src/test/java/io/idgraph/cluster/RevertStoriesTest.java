@@ -102,9 +102,14 @@ class RevertStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "so many holds and retries need two requests", withExceptions = AssertionError.class)
     void noLinkTakesWhatIsBeingJudgedAmongHundredsOfWelds() {
         checkLinksBetweenRequests(23);
+    }
+
+    @Test
+    @ExpectedToFail(value = "so many holds and retries need two requests", withExceptions = AssertionError.class)
+    void noLinkTakesWhatIsBeingJudgedAmongThousandsOfWelds() {
+        checkLinksBetweenRequests(71);
     }
 
     private void checkLinksBetweenRequests(int browsersOfEach) {
@@ -134,7 +139,6 @@ class RevertStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "repair does not know which pair came first", withExceptions = AssertionError.class)
     void aClaimThatCameBeforeTheWeldWinsThoughRepairDividesTheRequest() {
         checkEarlierClaim();
     }
@@ -156,7 +160,6 @@ class RevertStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a linked pair forgets whether a block held it", withExceptions = AssertionError.class)
     void aConfirmedCardThatWasBlockedBeforeItsLinkStays() {
         graph.decide(GOOD, Op.BLOCK, "card:1");
         graph.decide(GOOD, Op.UNBLOCK, "card:1");
@@ -187,7 +190,6 @@ class RevertStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an unlink sees no pair that a block has cut", withExceptions = AssertionError.class)
     void anIntroductionWhoseBrowserIsBlockedIsProvisionalAgain() {
         adaIsIntroduced();
         long from = graph.link(BAD, ADA, HERS);
@@ -275,7 +277,7 @@ class RevertStoriesTest {
         Reversal done = revertFrom(from);
 
         assertThat(graph.together(ADA, PHONE)).isFalse();
-        assertThat(done.doubts()).isEqualTo(edition == Edition.FOURTH ? Set.of(List.of(PHONE, BROWSER)) : Set.of());
+        assertThat(done.doubts()).isEmpty();
     }
 
     @Test
@@ -297,7 +299,7 @@ class RevertStoriesTest {
 
     @ParameterizedTest
     @EnumSource(names = {"FOURTH", "FIFTH"})
-    void anOlderPairThatTheRangeUnlinksAndLinksStaysOrIsNamed(Edition edition) {
+    void anOlderPairThatTheRangeUnlinksAndLinksStays(Edition edition) {
         use(edition);
         graph.link(GOOD, ADA, HERS);
         long from = graph.decide(BAD, Op.UNLINK, ADA, HERS);
@@ -305,8 +307,8 @@ class RevertStoriesTest {
 
         Reversal done = revertFrom(from);
 
-        assertThat(graph.together(ADA, HERS)).isEqualTo(edition == Edition.FIFTH);
-        assertThat(done.doubts()).hasSize(edition == Edition.FIFTH ? 0 : 1);
+        assertThat(graph.together(ADA, HERS)).isTrue();
+        assertThat(done.doubts()).isEmpty();
     }
 
     @Test
@@ -354,7 +356,6 @@ class RevertStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a retraction keeps no doubt", withExceptions = AssertionError.class)
     void aHeldPairThatTheRangeLinkedIsStillInDoubtAtItsNextLink() {
         graph.link(GOOD, ADA, HERS);
         graph.link(GOOD, ADA, EVE, "card:1");
@@ -367,10 +368,46 @@ class RevertStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its entries do not say what a part held", withExceptions = AssertionError.class)
     void halvesOfTheFourthEditionDoToo() {
         use(Edition.FOURTH);
         checkHalves();
+    }
+
+    @Test
+    void anOlderPairIsNamedIfTheFourthEditionsLogNoLongerHasItsLink() {
+        use(Edition.FOURTH);
+        adaIsIntroduced();
+        graph.keptFrom = graph.link(BAD, EVE, BROWSER);
+        long last = graph.link(BAD, ADA, HERS, BROWSER);
+
+        assertThat(graph.plan(LogRange.ofPositions(graph.keptFrom, last)).doubts())
+                .containsExactly(List.of(HERS, BROWSER));
+        graph.revert(LogRange.ofPositions(last, last));
+        assertThat(graph.revert(LogRange.ofPositions(graph.keptFrom, last - 1)).doubts())
+                .containsExactly(List.of(HERS, BROWSER));
+    }
+
+    @Test
+    void soIsOneThatTheRangeUnlinksAndLinks() {
+        use(Edition.FOURTH);
+        graph.link(GOOD, ADA, HERS);
+        graph.keptFrom = graph.decide(BAD, Op.UNLINK, ADA, HERS);
+        graph.link(BAD, ADA, HERS);
+
+        assertThat(revertFrom(graph.keptFrom).doubts()).hasSize(1);
+        assertThat(graph.together(ADA, HERS)).isFalse();
+    }
+
+    @Test
+    void aLaterClaimGetsWhatTheWeldLoses() {
+        eveIsAdasGuest();
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, EVE, BROWSER);
+        graph.link(GOOD, BOB, EVE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, EVE)).isTrue();
     }
 
     private long giveHerEmailToOthers(int logins) {

@@ -2,7 +2,7 @@ package io.idgraph.cluster;
 
 import static io.idgraph.cluster.TestCluster.identifiers;
 
-import io.idgraph.client.LogEntry.LinkedUntil;
+import io.idgraph.client.LogEntry.Before;
 import io.idgraph.client.LogRange;
 import io.idgraph.client.Result;
 import io.idgraph.client.Reversal;
@@ -26,6 +26,7 @@ import io.idgraph.graph.repair.Repairs;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Effects.Kind;
+import io.idgraph.graph.result.Was;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
@@ -47,6 +48,9 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     static final int GOOD = 7;
     static final int BAD = 8;
 
+    private static final int PER_REQUEST = 10_000;
+
+    long keptFrom = 1;
     Runnable betweenEventsOfRevert = this::repair;
     Runnable betweenRequestsOfRevert = () -> {};
 
@@ -86,8 +90,8 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
                 pairs.apply(Kind.WITHIN::equals),
                 pairs.apply(Kind.INTRODUCES::equals),
                 entry.notes().stream()
-                        .filter(note -> note.kind() == Kind.LINKED_UNTIL)
-                        .map(note -> new LinkedUntil(pairOf.apply(note), note.until()))
+                        .filter(note -> note.kind() == Kind.BEFORE)
+                        .map(note -> new Before(pairOf.apply(note), note.until(), Was.wordsOf(note.was())))
                         .toList());
     }
 
@@ -105,7 +109,7 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     }
 
     Revert plan(LogRange range) {
-        return Revert.plan(range, this, 1, position(), true);
+        return Revert.plan(range, this, keptFrom, position(), true);
     }
 
     Reversal revert(LogRange range) {
@@ -154,8 +158,13 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
 
     @Override
     public List<Result> send(List<io.idgraph.client.Event> events) {
-        List<Result> results = events.stream().map(this::sendOne).toList();
-        betweenRequestsOfRevert.run();
+        List<Result> results = new ArrayList<>();
+        for (var event : events) {
+            results.add(sendOne(event));
+            if (results.size() % PER_REQUEST == 0 || results.size() == events.size()) {
+                betweenRequestsOfRevert.run();
+            }
+        }
         return results;
     }
 

@@ -25,6 +25,7 @@ public final class Write {
     private final long growth;
     private final int blockedIdentifiers;
     private final boolean erases;
+    private final boolean holds;
     private final List<Outcomes> outcomes = new ArrayList<>();
     private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
     private int taken;
@@ -44,12 +45,15 @@ public final class Write {
         long sum = 0;
         int blocked = 0;
         boolean anyErasure = false;
+        boolean anyHold = false;
         for (EventCursor event = batch.cursor(); event.next(); ) {
             sum += EventWeight.of(event);
             blocked += event.op() == Op.BLOCK ? event.identifierCount() : 0;
             anyErasure |= event.op() == Op.ERASE;
+            anyHold |= event.op() == Op.HOLD;
         }
         erases = anyErasure;
+        holds = anyHold;
         weight = sum;
         blockedIdentifiers = blocked;
         growth = weight == 0 ? 0 : EventWeight.withoutRepeats(batch);
@@ -121,6 +125,10 @@ public final class Write {
     /** Whether the system made it. No erasure may overtake those. */
     public boolean isUnrequested() {
         return request.id() == null;
+    }
+
+    boolean isMidRetrial() {
+        return holds && taken > 0;
     }
 
     boolean isAllTaken() {

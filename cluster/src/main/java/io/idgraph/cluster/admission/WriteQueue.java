@@ -109,6 +109,11 @@ public final class WriteQueue {
         return parts;
     }
 
+    /** Whether a revert's holds may be in the log without their retries, so that repair would judge out of order. */
+    public boolean isMidRetrial() {
+        return retractions.head() instanceof Write first && first.isMidRetrial();
+    }
+
     public boolean hasErasures() {
         return retractions.hasErasures() || links.hasErasures();
     }

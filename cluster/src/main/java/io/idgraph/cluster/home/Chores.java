@@ -114,7 +114,7 @@ final class Chores {
     }
 
     boolean needPause() {
-        return !exclusiveTasks.isEmpty() || repairer.isDue() || mayRelocate();
+        return !exclusiveTasks.isEmpty() || mayRepair() || mayRelocate();
     }
 
     /** Repairs come last, so that nothing gets between working them out and their place at the head of the queue. */
@@ -124,7 +124,7 @@ final class Chores {
                 .thenCompose(_ -> mayRelocate()
                         ? relocator.step(home, this::restIfWritesWait)
                         : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> repairer.isDue() && tenant.ownership().active() != null
+                .thenCompose(_ -> mayRepair() && tenant.ownership().active() != null
                         ? repairer.start(home)
                         : CompletableFuture.completedFuture(null));
     }
@@ -137,6 +137,10 @@ final class Chores {
         isClosed = true;
         sweeper.close();
         typeCounter.close();
+    }
+
+    private boolean mayRepair() {
+        return repairer.isDue() && !queue.isMidRetrial();
     }
 
     private boolean mayRelocate() {

@@ -6,19 +6,18 @@ import io.idgraph.graph.query.Pair;
 import java.util.Comparator;
 
 /**
- * A held pair that is to be tried again. The natural order is that of the retries: reopened pairs first, then cut
- * ones, the higher level, the stronger first type, pairs not in doubt, the lower mark, and the identifiers' text.
+ * A held pair that is to be tried again. The natural order is that of the retries: cut pairs first, then
+ * the higher level, the stronger first type, pairs not in doubt, the lower mark, and the identifiers' text.
  *
  * @param pair as its profiles spell it
  * @param seenAt the position at which it was found due
  */
-record Retry(Pair pair, boolean reopened, boolean cut, Level level, boolean doubted, long mark, long seenAt)
+record Retry(Pair pair, boolean cut, Level level, boolean doubted, long mark, long seenAt)
         implements Comparable<Retry> {
     static final Comparator<Identifier> BY_TEXT =
             (a, b) -> a.type().equals(b.type()) ? a.compareTo(b) : (a.type() + ':').compareTo(b.type() + ':');
 
-    private static final Comparator<Retry> ORDER = Comparator.comparing((Retry retry) -> !retry.reopened)
-            .thenComparing(retry -> !retry.cut)
+    private static final Comparator<Retry> ORDER = Comparator.comparing((Retry retry) -> !retry.cut)
             .thenComparing(Retry::level)
             .thenComparing(retry -> retry.pair.a().countsAs())
             .thenComparing(Retry::doubted)

@@ -83,7 +83,6 @@ final class RetryCandidates {
                         && trial.reasonToHold(false) == null)) {
             taker.accept(new Retry(
                     shown,
-                    claim.isReopened(),
                     claim.is(Claim.CUT),
                     a.level(limits).orLower(b.level(limits)),
                     claim.is(LinkFlags.DOUBTED),

@@ -14,7 +14,7 @@ import java.util.List;
  * <pre>
  * row   the position, as a varint; a blob with the event and its origin; a blob of notes
  * note  a {@link Kind}; a byte with the places of the pair's ends among the event's identifiers; after
- *       {@link Kind#LINKED_UNTIL}, a position as a varint
+ *       {@link Kind#BEFORE}, a position as a varint and a byte with a set of {@link Was}
  * </pre>
  */
 public final class Effects {
@@ -33,8 +33,8 @@ public final class Effects {
         LINKED_AFTER_CUT,
         /** From the fifth edition, beside one of the last three: its ends were in one profile already. */
         WITHIN,
-        /** From the fifth edition, for a pair that was held until now, and for each of an unlink or a hold. */
-        LINKED_UNTIL,
+        /** From the fifth edition, for a pair that was held or introduced until now, and for each of an unlink or a hold. */
+        BEFORE,
         /** From the fifth edition, beside one that links: it introduced a login and an email. */
         INTRODUCES;
 
@@ -47,8 +47,8 @@ public final class Effects {
         }
     }
 
-    /** With {@link Kind#LINKED_UNTIL} it has the position that ended the pair's link, or 0 if there was none. */
-    public record Note(Kind kind, int first, int second, long until) {}
+    /** With {@link Kind#BEFORE} it has the position that ended the pair's link, or 0, and a set of {@link Was}. */
+    public record Note(Kind kind, int first, int second, long until, int was) {}
 
     /** The cursor is before its only event. */
     public record Row(long position, EventCursor event, ByteReader packedNotes) {
@@ -61,8 +61,9 @@ public final class Effects {
             for (ByteReader in = packedNotes.fork(); in.hasMore(); ) {
                 Kind kind = in.constant(KINDS);
                 int places = in.u8();
-                long until = kind == Kind.LINKED_UNTIL ? in.varint() : 0;
-                notes.add(new Note(kind, places / Event.IDENTIFIERS_MAX, places % Event.IDENTIFIERS_MAX, until));
+                long until = kind == Kind.BEFORE ? in.varint() : 0;
+                int was = kind == Kind.BEFORE ? in.u8() : 0;
+                notes.add(new Note(kind, places / Event.IDENTIFIERS_MAX, places % Event.IDENTIFIERS_MAX, until, was));
             }
             return notes;
         }
@@ -87,9 +88,9 @@ public final class Effects {
             notes.constant(kind).u8(first * Event.IDENTIFIERS_MAX + second);
         }
 
-        public void noteLinkedUntil(int first, int second, long position) {
-            note(Kind.LINKED_UNTIL, first, second);
-            notes.varint(position);
+        public void noteBefore(int first, int second, long linkedUntil, int was) {
+            note(Kind.BEFORE, first, second);
+            notes.varint(linkedUntil).u8(was);
         }
 
         public void add(long position, EventCursor event) {

@@ -57,7 +57,7 @@ final class CurrentRules implements Rulebook {
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker().apply(event);
             case UNLINK -> cutter().unlink(event);
-            case HOLD -> cutter().hold();
+            case HOLD -> cutter().hold(event);
             case BLOCK -> withBlocksListed(() -> cutter().block(event.ts()));
             case PART -> cutter().part();
             case EXPIRE -> remover().expire(Objects.requireNonNull(event.id()), event.ts());
@@ -82,7 +82,7 @@ final class CurrentRules implements Rulebook {
         cutter().forEachPair((a, b) -> {
             Claim claim = claims.of(a, b);
             long until = claim == null ? 0 : claim.isHeld() ? claim.linkedUntil() : home.position();
-            decision.effects().noteLinkedUntil(a.place, b.place, until);
+            decision.effects().noteBefore(a.place, b.place, until, 0);
         });
     }
 

@@ -9,19 +9,18 @@ import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
-import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.result.Was;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 
 /**
  * The events that take links away: unlink, hold, block and part. All of an event's edges are removed first, and then each
@@ -29,9 +28,6 @@ import java.util.regex.Pattern;
  * {@link Steps}.
  */
 final class Cutter {
-    /** Of an unlink that undoes the entry which made its pair stand. */
-    private static final Pattern ID_OF_REVERT = Pattern.compile("revert-new-[0-9]+");
-
     private final Home home;
     private final Workspace workspace;
     private final ProfileStore profiles;
@@ -63,26 +59,26 @@ final class Cutter {
         }
     }
 
-    void hold() {
+    /** Repair is not told, since the revert retries the pairs itself, in the order in which they came. */
+    void hold(EventCursor event) {
+        boolean wasDeferred = RevertId.of(event, home.edition()).says(Was.DEFERRED);
         forEachPair((a, b) -> {
             Claim claim = claims.of(a, b);
             if (claim != null && claim.is(Claim.CUT)) {
                 claims.hold(a, b, claim, claim.uncut());
             } else if (claim != null && !claim.isHeld()) {
-                // A linked pair has forgotten its blocks, and must not pass where a blocked one would not.
-                boolean mayHaveWaited = wasEverBlocked(a) || wasEverBlocked(b);
-                claims.hold(a, b, claim, claim.reopenedBy(home.position()).with(Claim.DEFERRED, mayHaveWaited));
+                retries.noteWaiting(a.draft());
+                claims.hold(a, b, claim, claim.partedBy(home.position()).with(Claim.DEFERRED, wasDeferred));
                 removeEdge(a, b);
             }
         });
-        retries.splitAndQueue();
+        retries.splitAndPassOn();
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
     void unlink(EventCursor event) {
-        boolean reverts = isFifth()
-                && ID_OF_REVERT.matcher(Objects.requireNonNull(event.id())).matches();
-        forEachPair((a, b) -> retract(a, b, event.ts(), reverts));
+        RevertId id = RevertId.of(event, home.edition());
+        forEachPair((a, b) -> retract(a, b, event.ts(), id));
         retries.splitAndQueue();
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
@@ -116,13 +112,15 @@ final class Cutter {
     }
 
     /** A revert of a pair's first claim leaves it as if it had never stood, so it makes nobody a hub. */
-    private void retract(End a, End b, long ts, boolean isOfRevert) {
+    private void retract(End a, End b, long ts, RevertId id) {
         Claim claim = claims.of(a, b);
         PairRecord past = claims.retraction(a, b, claim);
         long mark = Math.max(ts, claim == null ? past.mark() : claim.mark());
-        boolean reverts = isOfRevert && past.state() != PairState.FORMER;
+        boolean reverts = id.saysNew() && past.state() != PairState.FORMER;
         PairState state = claim == null ? past.state() : reverts ? PairState.NONE : PairState.FORMER;
-        PairRecord retraction = PairRecord.retracted(state, mark, false);
+        boolean keepsDoubt = isFifth() && claim == null && past.isDoubted();
+        PairRecord retraction =
+                PairRecord.retracted(state, mark, !id.saysNew() && (keepsDoubt || id.says(Was.DOUBTED)));
         if (claim != null && reverts) {
             claims.drop(a, b, claim);
         }
@@ -134,29 +132,19 @@ final class Cutter {
                 Marks.isDate(ts) ? retraction.withRetractionAt(Math.max(ts, past.retractedAt())) : retraction);
         if (claim != null && !claim.isHeld()) {
             removeEdge(a, b);
-            if (isOfRevert && wereIntroduced(a, b)) {
-                Joiner.setIntroduced(a.profile(), a.member, true);
-                Joiner.setIntroduced(b.profile(), b.member, true);
-            }
+        }
+        if (claim != null && id.says(Was.INTRODUCED) && Joiner.areMatched(a, b)) {
+            reintroduce(a);
+            reintroduce(b);
         }
         if (claim != null && reverts) {
             watch.uncountPartners(a, b);
         }
     }
 
-    /** The link that names both has made their introduction final, but has left its pairs provisional. */
-    private static boolean wereIntroduced(End a, End b) {
-        return History.isMatchOf(a.history(), b.age())
-                && History.isMatchOf(b.history(), a.age())
-                && (hasProvisionalLink(a) || hasProvisionalLink(b));
-    }
-
-    private static boolean hasProvisionalLink(End end) {
-        return !end.profile().edges().provisionalNeighbours(end.member).isEmpty();
-    }
-
-    private boolean wasEverBlocked(End end) {
-        return !home.blocklist().mayBeBlocked(end.identifier());
+    private void reintroduce(End end) {
+        profiles.willChange(end.draft());
+        Joiner.setIntroduced(end.profile(), end.member, true);
     }
 
     private boolean isFifth() {

@@ -7,6 +7,7 @@ import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Neighbours;
@@ -14,6 +15,7 @@ import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.PairRecord;
 import java.util.function.IntPredicate;
 
 /** Tells whether a plain link may be giving somebody a friend's email or phone. */
@@ -30,8 +32,13 @@ final class Doubts {
         work = decision.work();
     }
 
-    /** For a new pair. The <i>subject</i> is the link's first identifier, whose own pairs have been handled first. */
-    boolean include(End a, End b) {
+    /** For a new pair. One that a revert has retracted keeps the doubt that it had. */
+    boolean include(End a, End b, PairRecord past) {
+        return (past.isDoubted() && home.edition().isAtLeast(Edition.FIFTH)) || bringsAStranger(a, b);
+    }
+
+    /** The <i>subject</i> is the link's first identifier, whose own pairs have been handled first. */
+    private boolean bringsAStranger(End a, End b) {
         End subject = workspace.end(0);
         if (!home.limits().confirmsEmails()
                 || !subject.kind.isPerson()

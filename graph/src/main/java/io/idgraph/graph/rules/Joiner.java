@@ -73,7 +73,7 @@ final class Joiner {
         if (introduces) {
             setIntroduced(profile, profile.seniors().oldest(Seniors.Role.LOGIN), true);
             setIntroduced(profile, profile.seniors().oldest(Seniors.Role.EMAIL), true);
-        } else if (!asItWas && History.isMatchOf(a.history(), b.age()) && History.isMatchOf(b.history(), a.age())) {
+        } else if (!asItWas && areMatched(a, b)) {
             setIntroduced(profile, a.member, false);
             setIntroduced(profile, b.member, false);
         }
@@ -138,6 +138,10 @@ final class Joiner {
             }
         }
         work.addEdgesSeen(member);
+    }
+
+    static boolean areMatched(End a, End b) {
+        return History.isMatchOf(a.history(), b.age()) && History.isMatchOf(b.history(), a.age());
     }
 
     static void setIntroduced(Profile profile, int member, boolean introduced) {

@@ -13,6 +13,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.result.Changes;
@@ -20,6 +21,7 @@ import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.result.Was;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
@@ -43,6 +45,9 @@ final class Linker {
     private boolean anyHeld;
     private boolean anyStale;
     private boolean isEffective;
+
+    /** Of the current pair's ends, before it was tried. */
+    private boolean wereIntroduced;
 
     Linker(Decision decision, Claims claims) {
         this.claims = claims;
@@ -106,6 +111,8 @@ final class Linker {
     private @Nullable Claim applyToPair(EventCursor event, End a, End b) {
         Claim before = claims.of(a, b);
         boolean wasApart = !a.sharesProfileWith(b);
+        wereIntroduced =
+                a.exists() && b.exists() && History.is(a.history(), History.INTRODUCED) && Joiner.areMatched(a, b);
         Claim after = switch (event.op()) {
             case LINK -> before == null ? linkAnew(event, a, b) : linkAgain(event, a, b, before);
             case RELEASE -> release(event, a, b, before);
@@ -132,13 +139,22 @@ final class Linker {
             } else if (after.is(LinkFlags.PROVISIONAL)) {
                 effects.note(Effects.Kind.INTRODUCES, a.place, b.place);
             }
-            if (before != null) {
-                effects.noteLinkedUntil(a.place, b.place, before.linkedUntil());
-            }
+            noteBefore(a, b, before);
         }
         isEffective |= before == null
                 || before.reason() != after.reason()
                 || before.is(LinkFlags.CONFIRMED) != after.is(LinkFlags.CONFIRMED);
+    }
+
+    private void noteBefore(End a, End b, @Nullable Claim held) {
+        int was = Was.INTRODUCED.bitIf(wereIntroduced);
+        if (held != null) {
+            was |= Was.DOUBTED.bitIf(held.is(LinkFlags.DOUBTED) && !held.is(LinkFlags.CONFIRMED))
+                    | Was.DEFERRED.bitIf(held.is(Claim.CUT | Claim.DEFERRED));
+        }
+        if (held != null || was != 0) {
+            effects.noteBefore(a.place, b.place, held == null ? 0 : held.linkedUntil(), was);
+        }
     }
 
     private @Nullable Claim linkAnew(EventCursor link, End a, End b) {
@@ -152,7 +168,7 @@ final class Linker {
         }
         int flags = link.is(Flags.CONFIRMED)
                 ? LinkFlags.CONFIRMED
-                : doubts.include(a, b) ? LinkFlags.DOUBTED : LinkFlags.NONE;
+                : doubts.include(a, b, past) ? LinkFlags.DOUBTED : LinkFlags.NONE;
         return claimAnew(a, b, past, claims.open(a, b, past, link.ts(), flags), false);
     }
 

@@ -43,9 +43,6 @@ public record Claim(
     /** It has been held as blocked, and has not linked since. A pair that is {@link #CUT} need not have this too. */
     public static final int DEFERRED = 128;
 
-    /** See {@link #isReopened}. It shares its bit, since that is free without {@link #FORMER_FORM}. */
-    private static final int REOPENED = PARTED_A_PERSON;
-
     /** A {@link PairRecord} starts with a lower byte. */
     private static final int FORM = 3;
     /** Starts an entry that has the {@link PairRecord} from before a pair came to stand again. */
@@ -133,8 +130,7 @@ public record Claim(
     }
 
     public Claim heldAs(HoldReason newReason, long newBlock) {
-        int tried = isReopened() ? flags & ~REOPENED : flags;
-        int newFlags = newReason == HoldReason.BLOCKED ? tried | DEFERRED : tried;
+        int newFlags = newReason == HoldReason.BLOCKED ? flags | DEFERRED : flags;
         return new Claim(newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger, partedAt);
     }
 
@@ -146,15 +142,6 @@ public record Claim(
     public Claim partedBy(long position) {
         return new Claim(
                 HoldReason.SHARED, mark, flags & ~LinkFlags.PROVISIONAL, 0, 0, pageOfOlder, pageOfYounger, position);
-    }
-
-    public Claim reopenedBy(long position) {
-        return partedBy(position).with(REOPENED, true);
-    }
-
-    /** Whether a hold has ended its link, and it has not been tried since. */
-    public boolean isReopened() {
-        return is(REOPENED) && !is(FORMER_FORM);
     }
 
     /** This cut pair as if it had come during its block, so that an unblock has it judged. */

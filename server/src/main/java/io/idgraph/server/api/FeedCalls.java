@@ -16,6 +16,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Effects;
+import io.idgraph.graph.result.Was;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
@@ -221,7 +222,7 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                     writePairs(json, event, saved.notes());
                 }
                 if (saved.notes() != null) {
-                    writeLinkedUntil(json, event, saved.notes());
+                    writeBefore(json, event, saved.notes());
                 }
             }
         }
@@ -249,19 +250,24 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
         }
     }
 
-    private static void writeLinkedUntil(JsonGenerator json, Event event, List<Effects.Note> notes) throws IOException {
+    private static void writeBefore(JsonGenerator json, Event event, List<Effects.Note> notes) throws IOException {
         List<Effects.Note> ended = notes.stream()
-                .filter(note -> note.kind() == Effects.Kind.LINKED_UNTIL)
+                .filter(note -> note.kind() == Effects.Kind.BEFORE)
                 .toList();
         if (ended.isEmpty()) {
             return;
         }
-        json.writeArrayFieldStart("linked_until");
+        json.writeArrayFieldStart("before");
         for (Effects.Note note : ended) {
             json.writeStartObject();
             json.writeFieldName("pair");
             writePair(json, event, note);
-            json.writeNumberField("position", note.until());
+            json.writeNumberField("linked_until", note.until());
+            json.writeArrayFieldStart("was");
+            for (String word : Was.wordsOf(note.was())) {
+                json.writeString(word);
+            }
+            json.writeEndArray();
             json.writeEndObject();
         }
         json.writeEndArray();

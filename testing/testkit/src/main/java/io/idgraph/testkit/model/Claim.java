@@ -26,9 +26,6 @@ final class Claim {
     /** Cut, and its two profiles are still the ones that the block left. */
     boolean intact;
 
-    /** A hold has ended its link, and it has not been tried since. */
-    boolean reopened;
-
     /** It rests on an introduction. */
     boolean provisional;
 
@@ -54,9 +51,7 @@ final class Claim {
 
     /** For a pair that a revert has unlinked. */
     void restoreIntroduction() {
-        if (second.equals(first.match)
-                && first.equals(second.match)
-                && ends().stream().flatMap(end -> end.links().stream()).anyMatch(link -> link.provisional)) {
+        if (second.equals(first.match) && first.equals(second.match)) {
             ends().forEach(end -> end.introduced = true);
         }
     }

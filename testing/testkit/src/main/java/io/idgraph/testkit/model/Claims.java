@@ -20,8 +20,8 @@ final class Claims {
      *
      * @param counted whether the pair once stood, so that its ends have counted each other
      */
-    private record Retraction(long mark, long date, boolean counted) {
-        static final Retraction NONE = new Retraction(Long.MIN_VALUE, Long.MIN_VALUE, false);
+    private record Retraction(long mark, long date, boolean counted, boolean doubted) {
+        static final Retraction NONE = new Retraction(Long.MIN_VALUE, Long.MIN_VALUE, false, false);
     }
 
     private final Map<Pair, Retraction> retractions = new HashMap<>();
@@ -62,7 +62,7 @@ final class Claims {
         Claim claim = find(keys);
         if (claim == null) {
             claim = claimOf(keys, Long.MIN_VALUE);
-            claim.doubted = !link.confirmed() && holds.isDoubtful(claim, subject);
+            claim.doubted = !link.confirmed() && (retractionOf(keys).doubted() || holds.isDoubtful(claim, subject));
             store(keys, claim);
         }
         boolean vouches = link.confirmed() && (claim.doubted || !claim.confirmed);
@@ -109,16 +109,22 @@ final class Claims {
     }
 
     /** Returns the pair if it was linked. The caller disconnects it. */
-    Stream<Claim> retract(Pair keys, long ts, boolean reverts) {
+    Stream<Claim> retract(Pair keys, Event unlink) {
+        long ts = unlink.ts();
+        boolean reverts = unlink.saysItWas("new");
         Retraction last = retractionOf(keys);
         Claim claim = find(keys);
         long mark = Math.max(ts, claim == null ? last.mark() : claim.mark);
         long date = Math.max(last.date(), ts < FIRST_DATE ? mark : ts);
-        retractions.put(keys, new Retraction(mark, date, last.counted() || (claim != null && !reverts)));
+        boolean doubted = !reverts && (unlink.saysItWas("doubted") || (claim == null && last.doubted()));
+        retractions.put(keys, new Retraction(mark, date, last.counted() || (claim != null && !reverts), doubted));
         if (claim == null) {
             return Stream.empty();
         }
         delete(claim);
+        if (unlink.saysItWas("introduced")) {
+            claim.restoreIntroduction();
+        }
         if (reverts && !last.counted()) {
             claim.first.uncountPartner(claim.second);
             claim.second.uncountPartner(claim.first);
@@ -194,7 +200,6 @@ final class Claims {
     }
 
     private void attempt(Claim claim, boolean released) {
-        claim.reopened = false;
         boolean mayBeAGift = claim.doubted && !claim.confirmed && claim.isApart();
         contest(claim.first, claim.second, mayBeAGift);
         contest(claim.second, claim.first, mayBeAGift);

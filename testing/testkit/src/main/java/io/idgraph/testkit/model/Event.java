@@ -77,6 +77,13 @@ public record Event(
         return (op == Op.BLOCK || op == Op.PART || op == Op.RETRY) && id != null && id.startsWith("auto-");
     }
 
+    /** Whether its ID is a revert's, and has this word for what its pair was. */
+    boolean saysItWas(String word) {
+        return id != null
+                && id.matches("revert-(new-|weld-)?[0-9]+(-[a-z]+)*")
+                && (id + "-").contains("-" + word + "-");
+    }
+
     /** Whether no client sent it. */
     public boolean isFromSystem() {
         return isAutomatic()

@@ -1,6 +1,5 @@
 package io.idgraph.testkit.model;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -220,7 +219,7 @@ public final class Model {
             case LINK, RELEASE -> claimWhatCounts(event);
             case RETRY -> claim(event, Event.pairsOf(keys));
             case UNLINK -> unlink(Event.pairsOf(keys), event);
-            case HOLD -> hold(Event.pairsOf(keys));
+            case HOLD -> hold(Event.pairsOf(keys), event);
             case BLOCK -> block(event);
             case UNBLOCK -> unblock(event);
             case PART -> part(event);
@@ -360,7 +359,7 @@ public final class Model {
         return member;
     }
 
-    private Outcome hold(List<Pair> pairs) {
+    private Outcome hold(List<Pair> pairs, Event event) {
         pairs.stream()
                 .map(claims::find)
                 .filter(claim -> claim != null && claim.cut)
@@ -370,25 +369,14 @@ public final class Model {
                 .filter(claim -> claim != null && claim.isLinked())
                 .toList();
         links.forEach(link -> claims.hold(link, HoldReason.SHARED));
-        for (Claim link : links) {
-            link.reopened = true;
-            link.deferred = link.ends().stream().anyMatch(blocks::wasEverLifted);
-        }
-        repair.noteSplit(profiles.disconnect(links), position);
+        links.forEach(link -> link.deferred = event.saysItWas("deferred"));
+        profiles.disconnect(links);
         return Outcome.of(Status.APPLIED);
     }
 
     private Outcome unlink(List<Pair> pairs, Event event) {
-        boolean reverts = String.valueOf(event.id()).matches("revert-new-[0-9]+");
-        List<Claim> links = new ArrayList<>();
-        for (Pair pair : pairs) {
-            claims.retract(pair, event.ts(), reverts).forEach(link -> {
-                links.add(link);
-                if (reverts) {
-                    link.restoreIntroduction();
-                }
-            });
-        }
+        List<Claim> links =
+                pairs.stream().flatMap(pair -> claims.retract(pair, event)).toList();
         repair.noteSplit(profiles.disconnect(links), position);
         return new Outcome(Status.APPLIED, Map.of(), pairs.stream().anyMatch(this::inOneProfile));
     }

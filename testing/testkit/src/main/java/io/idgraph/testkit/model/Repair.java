@@ -156,8 +156,7 @@ final class Repair {
     }
 
     private static Comparator<Claim> retryOrder(Policy policy) {
-        return Comparator.comparing((Claim claim) -> !claim.reopened)
-                .thenComparing(claim -> !claim.cut)
+        return Comparator.comparing((Claim claim) -> !claim.cut)
                 .thenComparing(claim -> claim.level(policy))
                 .thenComparingInt(claim -> Identifiers.rank(claim.first.key))
                 .thenComparing(claim -> claim.doubted)

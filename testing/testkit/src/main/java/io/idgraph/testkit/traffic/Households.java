@@ -179,9 +179,12 @@ public final class Households {
     }
 
     private Event sometimesOfARevert(Event unlink) {
+        String id = sent.size()
+                + List.of("", "-doubted", "-deferred", "-introduced").get(sent.size() / 6 % 4);
         return switch (sent.size() % 6) {
-            case 0 -> new Event(Op.HOLD, unlink.id(), unlink.ts(), unlink.identifiers());
-            case 1 -> new Event(Op.UNLINK, "revert-new-" + sent.size(), unlink.ts(), unlink.identifiers());
+            case 0 -> new Event(Op.HOLD, "revert-weld-" + id, unlink.ts(), unlink.identifiers());
+            case 1 -> unlink.with("revert-new-" + id, unlink.identifiers());
+            case 2 -> unlink.with("revert-" + id, unlink.identifiers());
             default -> unlink;
         };
     }
