@@ -42,6 +42,7 @@ Both exports then had exactly the right profiles, and nothing was held.
 ## Since then
 
 The log now says [until when a pair was linked](bugs/revert-spares-wrong-link.md), and a revert has its [welds](bugs/revert-welds-strangers.md) judged anew.
+After two rounds of patches, [its guesses were removed](bugs/revert-guessed-the-earlier-state.md).
 
 ## Changed tests
 

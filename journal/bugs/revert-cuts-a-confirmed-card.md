@@ -6,5 +6,5 @@
 - **Fix:** a `hold` does so only if an end of the pair was ever blocked, which the blocklist remembers.
 - **Not built:** a flag on the linked pair, which would be exact. A packed record has no bit left.
 - **Cost:** two lookups in the blocklist for each `hold`.
-- **Still open:** a block that was lifted before the pair came counts too. The result is a split, which a `release` mends.
+- **Left open, and [fixed later](revert-guessed-the-earlier-state.md):** a block that was lifted before the pair came counts too. The result is a split, which a `release` mends.
 - **Test:** `RevertStoriesTest.aConfirmedCardThatWasNeverBlockedStays`.

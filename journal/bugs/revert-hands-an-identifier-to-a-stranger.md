@@ -6,5 +6,5 @@
 - **Fix:** a profile's holds and retries share one request, which links do not overtake. Repair can still run inside a request that spans two epochs, so a `hold` marks its pair as *reopened* until its next try, and repair tries such pairs first. The request also retries, in the log's order, the pairs that were held since the wrong link and before the weld. Without that, the weld would beat a claim that really came first.
 - **Not built:** one entry that splits and merges again. Several welds can hold one merge together, so none can be judged until all are held.
 - **Cost:** a spare bit of a held pair, at level 2. At level 1 the first profile leaves a refusal for each of its welds.
-- **Still open:** if repair does run inside the request, the weld beats such an earlier claim, and stays linked as it was. A profile with over 1,000 holds and retries needs several requests, and a live link can come between those.
+- **Left open, and [fixed later](revert-guessed-the-earlier-state.md):** if repair does run inside the request, the weld beats such an earlier claim, and stays linked as it was. A profile with over 1,000 holds and retries needs several requests, and a live link can come between those.
 - **Test:** in `RevertStoriesTest`, `repairGivesNoLaterClaimWhatIsBeingJudged`, `noLinkBetweenTwoRequestsTakesWhatIsBeingJudged` and `aClaimThatCameBeforeTheWeldWins`.

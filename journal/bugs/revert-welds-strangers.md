@@ -8,5 +8,5 @@
 - **Failed attempts:** the seeded test showed that introductions can be welds, and that a retry which changes nothing is not in the effective log, so that the rounds never ended. Two of 80,000 seeds showed that a linked pair forgets its blocks, so a `hold` has it judged as strictly as after one.
 - **Cost:** the log is read from the range to its end, two to five times, with a lookup for each new link. A right pair can split and merge again in the changes. The effective log has two more bytes for each pair that links within a profile.
 - **At level 1** there is no `hold`. A weld that had been held is retracted, and every weld is named.
-- **Still open:** a held pair that the range itself linked is retracted, so that no redelivery links it. It thereby loses its doubt, and its next link is judged as new. Three of those seeds show it, first 13648.
+- **Left open, and [fixed later](revert-guessed-the-earlier-state.md):** a held pair that the range itself linked is retracted, so that no redelivery links it. It thereby loses its doubt, and its next link is judged as new. Three of those seeds show it, first 13648.
 - **Test:** `RevertStoriesTest`, and `RevertPropertyTest`, which reverts random ranges in pieces, beside repair and a good sender, with kills.

@@ -410,6 +410,19 @@ class RevertStoriesTest {
         assertThat(graph.together(BOB, EVE)).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(value = "the fourth edition cannot judge a pair anew", withExceptions = AssertionError.class)
+    void aNewWeldGoesUnderTheFourthEdition() {
+        use(Edition.FOURTH);
+        graph.link(GOOD, ADA, HERS, BROWSER);
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, EVE, BROWSER);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
     private long giveHerEmailToOthers(int logins) {
         return IntStream.range(0, logins)
                 .mapToLong(i -> graph.link(BAD, "login:u" + i, HERS))
