@@ -198,8 +198,9 @@ class PartingWordTest {
         cluster.lead("c");
         loseA();
         Drive.Image parted = stopB();
-        cluster.drop((to, message) ->
-                to.equals("c") && (cluster.sender().equals("b") || !(message instanceof Message.Call)));
+        cluster.drop((to, message) -> to.equals("c")
+                && (cluster.sender().equals("b")
+                        || !(message instanceof Message.Call || message instanceof Message.Recalled)));
         for (String node : List.of("a", "b")) {
             cluster.drive(node).restore(cluster.drive(node).copy(), false);
             cluster.start(node);
@@ -279,11 +280,24 @@ class PartingWordTest {
     }
 
     @Test
-    void theWitnessMayRestartMeanwhile() {
+    void aWitnessThatRestartsForgetsTheWord() {
         cluster.stop("b");
         cluster.machine("c").kill();
         cluster.start("c");
         reboot("b");
+
+        cluster.assertServesNothing("b", "c");
+        assertThat(cluster.stalls()).extracting(Stall::cause).containsExactly(Stall.Cause.UNPROVEN_DISKS);
+        cluster.vouch();
+        cluster.write(1);
+    }
+
+    @Test
+    void whichDoesNotHoldUpANodeThatHasItsNote() {
+        cluster.stop("b");
+        cluster.machine("c").kill();
+        cluster.start("c");
+        cluster.start("b");
 
         cluster.write(1);
     }

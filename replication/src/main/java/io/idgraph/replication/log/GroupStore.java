@@ -90,7 +90,10 @@ public final class GroupStore {
         return trust == Trust.PROVEN && ownWord != null;
     }
 
-    /** The word of a peer that has stopped. Only a replica that has been proven ever since has one. */
+    /**
+     * The word of a peer that has stopped. Only a replica that has been proven ever since has one. It is never saved,
+     * since the others may give up a witness that is down, and go on without it.
+     */
     public @Nullable PartingWord witnessedWord() {
         return witnessedWord;
     }
@@ -106,14 +109,10 @@ public final class GroupStore {
     public void witness(PartingWord word) {
         witnessedWord = word;
         witnessedTerm = term;
-        save();
     }
 
     public void eraseWitnessedWord() {
-        if (witnessedWord != null) {
-            witnessedWord = null;
-            save();
-        }
+        witnessedWord = null;
     }
 
     /** A recent committed position that is on record. Raft restarts from here, whatever the checkpoints do. */
@@ -341,19 +340,20 @@ public final class GroupStore {
         out.constant(RecordKind.GROUP).i32(id).varint(term).optionalString(votedFor);
         settled.write(out).constant(trust).optional(removal, CommitPoint::write);
         writeCommit(out);
-        if (ownWord != null || witnessedWord != null) {
+        if (ownWord != null) {
             out.constant(RecordKind.WORDS)
                     .i32(id)
                     .optional(ownWord, PartingWord::write)
-                    .optional(witnessedWord, PartingWord::write)
-                    .varint(witnessedTerm);
+                    .optional(null, PartingWord::write)
+                    .varint(0);
         }
     }
 
     void readWords(ByteReader in) {
         ownWord = in.optional(PartingWord::read);
-        witnessedWord = in.optional(PartingWord::read);
-        witnessedTerm = in.smallVarint();
+        // Release 0.5.0 also saved a witness's word and term.
+        in.optional(PartingWord::read);
+        in.smallVarint();
     }
 
     void readCommit(ByteReader in) {

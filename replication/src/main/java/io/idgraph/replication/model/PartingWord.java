@@ -3,7 +3,7 @@ package io.idgraph.replication.model;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
-/** A random number that a stopping replica and its witness both save. Each names the other as the peer. */
+/** A random number that a stopping replica saves, and its witness keeps in memory. Each names the other as the peer. */
 public record PartingWord(String peer, long value) {
     public static final long NONE = 0;
 

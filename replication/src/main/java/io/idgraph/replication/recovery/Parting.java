@@ -91,7 +91,7 @@ public final class Parting {
             store.witness(new PartingWord(node, value));
             told = new Told(node, new Word(request.nonce(), value));
         }
-        sendOnceSynced(told);
+        send(told);
     }
 
     /** Takes the witness's answer to {@link #begin}. */
@@ -128,12 +128,12 @@ public final class Parting {
             told = new Told(node, new Word(nonce, word.value()));
         }
         if (told != null && told.answers(node, nonce)) {
-            sendOnceSynced(told);
+            send(told);
         }
     }
 
-    private void sendOnceSynced(Told what) {
-        context.store().log().afterSync(() -> context.send(what.node(), store.id(), what.word()));
+    private void send(Told what) {
+        context.send(what.node(), store.id(), what.word());
     }
 
     /** Two that stop together must not both give up their proof. */
