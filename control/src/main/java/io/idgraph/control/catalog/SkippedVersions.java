@@ -6,11 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The ranges of versions that a catalog's latest {@link Leaps} have passed over. They are far longer than the runs of
+ * The ranges of versions that a catalog's {@link Leaps} have passed over. They are far longer than the runs of
  * changes between them, so an earlier version that lies in one is from another history.
  */
 final class SkippedVersions {
-    private static final int KEPT = 64;
 
     private final List<Range> ranges = new ArrayList<>();
 
@@ -20,13 +19,12 @@ final class SkippedVersions {
         if (before > after + 1) {
             ranges.add(new Range(after, before));
         }
-        if (ranges.size() > KEPT) {
-            ranges.removeFirst();
-        }
     }
 
     boolean contains(long version) {
-        return ranges.stream().anyMatch(range -> range.after() < version && version < range.before());
+        return ranges.reversed().stream()
+                .takeWhile(range -> version < range.before())
+                .anyMatch(range -> range.after() < version);
     }
 
     void clear() {

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OldForkTest {
     @Test
-    @ExpectedToFail(value = "the catalog keeps only its last 64 leaps", withExceptions = AssertionError.class)
     void aForkShowsAfterManyElections() {
         var catalog = new Catalog();
         var random = new Random(1);
