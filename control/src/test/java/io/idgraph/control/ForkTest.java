@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.platform.Network.Lane;
 import io.idgraph.simulated.Message;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
@@ -91,6 +92,24 @@ class ForkTest {
         assertThat(choices).isPositive();
     }
 
+    @Test
+    void snapshotsThatANewerNodeKnowsToBeOldWaitForARestore() {
+        Runnable restore = cluster.backUp(FOUNDERS, true);
+        cluster.up(4).ensureTenant("n0", "later", 1);
+        world.runFor(10_000);
+        restore.run();
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(30_000);
+        assertThat(FOUNDERS).allMatch(node -> cluster.groupsOn(node).isEmpty());
+        assertThat(cluster.problemsOf("n0")).contains("old disks", "mark-restored");
+
+        cluster.markAndStart(ALL, "word");
+
+        cluster.awaitServing(ALL);
+        assertThat(cluster.<List<TenantEntry>>ask("n0", Administration::tenants))
+                .hasSize(1);
+    }
+
     private static void choose(BareCluster forked, boolean keepsNewer) {
         forked.world.runFor(30_000);
         assertThat(ALL)
@@ -110,15 +129,17 @@ class ForkTest {
         FOUNDERS.forEach(founder -> forked.start(founder, List.of("n3")));
     }
 
+    /** The replicas of n3 are kept apart, or they would tell the others that their disks are old. */
     private static BareCluster forkAtOnce(int seed) {
         BareCluster forked = new BareCluster(seed).up(3);
         Runnable restore = forked.backUp(FOUNDERS, true);
         forked.up(4).ensureTenant("n0", "later", 1);
         forked.world.runFor(2_000);
         restore.run();
+        forked.world.network().setFilter(sent -> sent.lane() != Lane.REPLICATION || !concernsNewerNode(sent));
         FOUNDERS.forEach(forked::start);
         forked.world.runFor(30_000);
-
+        forked.world.network().setFilter(_ -> true);
         assertThat(ALL)
                 .anySatisfy(node ->
                         assertThat(forked.problemsOf(node)).contains("forked_history", "mark-restored --token"));

@@ -14,6 +14,29 @@ class CheckpointTest {
 
     private final TestCluster cluster = TestCluster.ofThree(SETTINGS);
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatWasFoundWrongDoesNotLoadItsCheckpointAtTheNextStart(boolean losesPower) {
+        cluster.write(0, 200, 1000);
+        cluster.world.runFor(10_000);
+        cluster.drop((_, message) -> message instanceof Message.CheckpointChunk);
+        cluster.group("b", 0).fetchStateAgain();
+        cluster.world.runFor(100);
+
+        if (losesPower) {
+            cluster.machine("b").losePower();
+        } else {
+            cluster.machine("b").kill();
+        }
+        cluster.start("b");
+
+        assertThat(cluster.world.runUntil(() -> cluster.group("b", 0) != null, 10_000))
+                .as("answering without a copy")
+                .isFalse();
+        cluster.drop((_, _) -> false);
+        cluster.awaitAgreement();
+    }
+
     @Test
     void anIdleGroupDoesNotKeepTheLogFromShrinking() {
         TestCluster two = new TestCluster(1, 3, 2, SETTINGS);

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What shows that a disk went back is kept and used, and what does not is not held against it. */
 class DiskEvidenceTest {
@@ -145,16 +145,16 @@ class DiskEvidenceTest {
         }
     }
 
-    /** It takes several seeds, since a disk that is taken for old may heal before the other is. */
-    @Test
-    @ExpectedToFail(value = "a run under a fast clock passes for a later one", withExceptions = AssertionError.class)
-    void norAreTheyWithoutARestore() {
+    /** They outlived a, which so cannot know that it has every write. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, DAY_MILLIS})
+    void withoutARestoreTheyWaitWhateverTheClockSaid(long fastMillis) {
         for (int seed = 0; seed < 20; seed++) {
-            sendBAndCBackFromLaterRuns(seed, DAY_MILLIS, false);
+            sendBAndCBackFromLaterRuns(seed, fastMillis, false);
             ABC.forEach(cluster::start);
             cluster.world.runFor(20_000);
 
-            assertThat(cluster.stalls()).isEmpty();
+            assertThat(cluster.stalls()).extracting(Stall::cause).containsExactly(Stall.Cause.LOST_DISKS);
         }
     }
 

@@ -52,6 +52,10 @@ class DoubtTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void soAreSnapshotsFromBeforeTheGroupWasFounded(int count) {
+        // The nodes have just recorded their progress, so c hears of none that the snapshots lack.
+        cluster.world.runFor(12_000);
+        cluster.write(1);
+        cluster.world.runFor(1_000);
         List<Drive.Image> snapshots = backUp();
         int id = cluster.addGroup();
         cluster.write(id, 1, 0);

@@ -1,10 +1,13 @@
 package io.idgraph.replication;
 
 import static io.idgraph.replication.TestCluster.ABC;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.simulated.Drive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks go back, and no running node has seen what they lack. The group must wait, or have every write. */
@@ -74,7 +77,6 @@ class UnseenRollbackTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the witness still has the parting word", withExceptions = LostWrites.class)
     void norASnapshotThatMeetsAWitnessWhoWasNamedAsGone() {
         Drive.Image parted = stopBWithCAsWitness();
         cluster.machine("c").kill();
@@ -91,7 +93,6 @@ class UnseenRollbackTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the witness still has the parting word", withExceptions = LostWrites.class)
     void orOneWhoWasReplaced() {
         Drive.Image parted = stopBWithCAsWitness();
         Runnable bringBackWitness = snapshotWithMemory("c");
@@ -103,6 +104,67 @@ class UnseenRollbackTest {
         bringBackWitness.run();
 
         assertWaitsOrHasEveryWrite();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing can tell the witness that it was given up", withExceptions = LostWrites.class)
+    void orOneWhoWasNamedAsGoneAndStillRuns() {
+        Drive.Image parted = stopBWithCAsWitness();
+        cluster.world.network().isolate(List.of("c"));
+        cluster.unawareOfLosses.add("c");
+        List.of("a", "b").forEach(cluster::start);
+        cluster.world.runFor(20_000);
+        cluster.acceptLoss(List.of("c"));
+        cluster.write(3);
+        cluster.machine("a").kill();
+
+        cluster.unawareOfLosses.add("b");
+        cluster.rebootOnSnapshot("b", parted);
+        cluster.world.network().heal();
+
+        assertWaitsOrHasEveryWrite();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void norTwoSnapshotsOfWhichTheThirdNodeHasSeenLaterStates(int seed) {
+        cluster = TestCluster.ofThree(seed, ReplicationSettings.defaults());
+        Drive.Image ofA = cluster.drive("a").copy();
+        Drive.Image ofB = cluster.drive("b").copy();
+        writeWithCAndThenWithout();
+
+        cluster.rebootOnSnapshot("a", ofA);
+        cluster.rebootOnSnapshot("b", ofB);
+        cluster.world.runFor(seed % 2 * 3_000L);
+        cluster.start("c");
+
+        assertWaitsOrHasEveryWrite();
+        assertThat(cluster.stalls()).extracting(Stall::cause).containsExactly(Stall.Cause.LOST_DISKS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneSuchSnapshotThatIsVouchedFor(boolean meetsCFirst) {
+        Drive.Image snapshot = cluster.drive("b").copy();
+        writeWithCAndThenWithout();
+
+        cluster.rebootOnSnapshot("b", snapshot);
+        if (!meetsCFirst) {
+            cluster.vouch();
+        }
+        cluster.start("c");
+        cluster.world.runFor(3_000);
+        cluster.vouch();
+
+        assertWaitsOrHasEveryWrite();
+        cluster.assertWaitsForAAndLosesNothing();
+    }
+
+    private void writeWithCAndThenWithout() {
+        cluster.write(1);
+        cluster.world.runFor(6_000);
+        cluster.machine("c").kill();
+        writeAndKillAll();
     }
 
     private Drive.Image stopBWithCAsWitness() {

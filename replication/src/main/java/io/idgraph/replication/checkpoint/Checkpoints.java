@@ -268,6 +268,13 @@ public final class Checkpoints {
         context.store().discard(CheckpointFiles.name(store.id()));
     }
 
+    /** Deletes a checkpoint that may be wrong though its checksums are right, since the next start would believe it. */
+    public void disown() {
+        store.checkpointDamaged();
+        cancelFetching();
+        context.store().discardDurably(CheckpointFiles.name(store.id()));
+    }
+
     public void cancelFetching() {
         if (fetch != null) {
             fetch.cancel();

@@ -161,13 +161,13 @@ public final class NodeStore {
 
     /** The node has had this run on another disk, or on a later state of this one. Every replica must start again. */
     public void wentBackFrom(long ownRun) {
-        beginRun(false, ownRun);
+        beginRun(Trust.OLD, ownRun);
         distrust(Trust.OLD);
     }
 
     /** Every replica must start again. */
     public void giveUpProof() {
-        beginRun(false, Run.NONE);
+        beginRun(Trust.OLD, Run.NONE); // The runs of whoever spoke in this node's name say nothing of this disk.
         distrust(Trust.UNPROVEN);
     }
 
@@ -312,7 +312,15 @@ public final class NodeStore {
 
     /** Deletes a file that nothing depends on. If that fails, the next start deletes it. */
     public void discard(String name) {
-        changes.delete(name).whenComplete((_, failure) -> {
+        warnIfFails(changes.delete(name), name);
+    }
+
+    public void discardDurably(String name) {
+        warnIfFails(changes.deleteDurably(name::equals), name);
+    }
+
+    private static void warnIfFails(CompletableFuture<?> deletion, String name) {
+        deletion.whenComplete((_, failure) -> {
             if (failure != null) {
                 LOG.warn("Cannot delete {}: {}", name, IoSteps.describe(failure));
             }
@@ -369,8 +377,8 @@ public final class NodeStore {
         }
         // This shares the run's first frame, so it is durable before a new note can vouch for the disk.
         distrust(recovery.trust());
-        Trust worstTaken = settings.trustsDisk() ? Trust.UNPROVEN : Trust.PROVEN;
-        beginRun(!recovery.chain().isEmpty() && !recovery.trust().isWorseThan(worstTaken), Run.NONE);
+        Trust taken = settings.trustsDisk() && recovery.trust() == Trust.UNPROVEN ? Trust.PROVEN : recovery.trust();
+        beginRun(recovery.chain().isEmpty() ? Trust.NEW : taken, Run.NONE);
         log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.trust() == Trust.LOST)));
         measureFreeSpace();
         log.afterSync(whenDone);
@@ -394,8 +402,8 @@ public final class NodeStore {
         record.write(log.record());
     }
 
-    private void beginRun(boolean isProven, long after) {
-        run = record.runs.begin(loop, isProven, after);
+    private void beginRun(Trust trust, long after) {
+        run = record.runs.begin(loop, trust, after);
         record.runs.writeOwn(log.record());
     }
 

@@ -2,6 +2,7 @@ package io.idgraph.replication.log;
 
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.model.Run;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** This node's {@linkplain Run runs} since it last started without proof, and the newest run of each peer. */
+/** This node's {@linkplain Run runs} since its disk was last known to have gone back, and the newest run of each peer. */
 final class Runs {
     private static final int OWN_KEPT = 256;
     private static final int RANDOM_BITS = 16;
@@ -22,20 +23,21 @@ final class Runs {
     private long progress;
 
     /**
-     * @param isProven whether the new run holds all that the last one did
+     * @param trust whether the new run holds all that the last one did. If that is unknown, peers may yet tell
      * @param after a number that the new run's must pass
      */
-    Run begin(Loop loop, boolean isProven, long after) {
+    Run begin(Loop loop, Trust trust, long after) {
+        boolean isProven = trust == Trust.PROVEN;
         long last = own.getLast();
         long least = Math.max(Math.max(last, after), loop.wallMillis() << RANDOM_BITS);
         Run run = new Run(least + 1 + loop.random().nextInt(1 << RANDOM_BITS), isProven ? last : Run.NONE, progress);
-        own.subList(0, isProven ? Math.max(0, own.size() - OWN_KEPT) : own.size())
+        own.subList(0, trust.isForgetful() ? own.size() : Math.max(0, own.size() - OWN_KEPT))
                 .clear();
         own.add(run.number());
         return run;
     }
 
-    /** A start without proof makes up for every run before it, whichever disk that had. */
+    /** A start as a forgetful disk makes up for every run before it, whichever disk that had. */
     boolean accountsFor(Run.Point run) {
         return run.number() < own.getFirst() || (own.contains(run.number()) && run.progress() <= progress);
     }

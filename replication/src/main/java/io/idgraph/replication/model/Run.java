@@ -30,11 +30,8 @@ public record Run(long number, long previous, long progress) {
         return new Point(number, progress);
     }
 
-    /** Whether a peer that last knew the node at that point can tell that nothing has been forgotten unawares. */
+    /** Whether a peer that last knew the node at that point can tell that nothing has been forgotten. */
     public boolean follows(Point known) {
-        if (number == known.number || previous == known.number) {
-            return progress >= known.progress;
-        }
-        return previous == NONE && number > known.number;
+        return (number == known.number || previous == known.number) && progress >= known.progress;
     }
 }

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Catches a disk that went back together with its note, such as a directory that its node left behind. A peer that knew
- * a later run, or more progress, takes nothing from the node until that has accounted for it, or has given up its proof.
+ * Catches a disk that went back across a reboot or together with its note. A peer that knew another run, or more
+ * progress, takes nothing from the node until that has accounted for it, or has marked its disk as old.
  */
 public final class RunCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RunCheck.class);

@@ -140,7 +140,7 @@ final class Applier implements AppliedState {
     /** The checkpoint may be as wrong as the state. Without the log up to here, only a peer's can take its place. */
     void disownSoon() {
         discardSoon(() -> {
-            store.checkpointDamaged();
+            replica.checkpoints().disown();
             store.lose(Math.min(index, store.commitIndex()));
         });
     }
