@@ -6,12 +6,14 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.replication.Group;
+import io.idgraph.replication.Stall;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The founders of a cluster of six come back without proof, and the other three are late. */
 class LateMemberTest {
@@ -36,7 +38,6 @@ class LateMemberTest {
     }
 
     @Test
-    @ExpectedToFail(value = "they look like disks after a power loss", withExceptions = AssertionError.class)
     void unmarkedOnesLeadNoGroupThatHasMoved() {
         moveEverythingAndRestoreTheFounders();
 
@@ -46,10 +47,12 @@ class LateMemberTest {
     }
 
     @Test
-    void unmarkedOnesGoOnAsAfterAPowerLossAndNeverMeetThem() {
+    void unmarkedOnesThatAreVouchedForNeverMeetThem() {
         moveEverythingAndRestoreTheFounders();
         FOUNDERS.forEach(cluster::start);
-        world.runFor(60_000);
+        world.runFor(20_000);
+        cluster.ask("n0", admin -> admin.vouch(FOUNDERS));
+        world.runFor(40_000);
         assertThat(ledBy(FOUNDERS)).contains(ShardEntry.CONTROL_GROUP);
 
         LATE.forEach(cluster::start);
@@ -77,6 +80,27 @@ class LateMemberTest {
 
         assertThat(without).isNotEmpty().hasSizeLessThan(before.shards().size());
         assertThat(ledBy(started)).containsAll(without);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAPowerLossTheWaitIsExplainedAndEndsWithAWordOrAllButOneOfThem(boolean vouches) {
+        world.runFor(1000);
+        world.machines().forEach(Machine::losePower);
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(20_000);
+        assertThat(cluster.ask("n0", Administration::stalls).stalls())
+                .contains(new Stall(
+                        ShardEntry.CONTROL_GROUP, Stall.Cause.UNPROVEN_DISKS, "n0", LATE, List.of(), FOUNDERS));
+
+        if (vouches) {
+            cluster.ask("n0", admin -> admin.vouch(FOUNDERS));
+        } else {
+            List.of("n3", "n4").forEach(cluster::start);
+        }
+        world.runFor(5000);
+
+        assertThat(ledBy(FOUNDERS)).contains(ShardEntry.CONTROL_GROUP);
     }
 
     private void moveEverythingAndRestoreTheFounders() {

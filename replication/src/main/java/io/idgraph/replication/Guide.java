@@ -29,6 +29,11 @@ public interface Guide {
         return true;
     }
 
+    /** The silent nodes that may be running a later history. No group whose disks may be snapshots goes on without them. */
+    default List<String> awaitedInDoubt() {
+        return List.of();
+    }
+
     /** How the restore that began this cluster has the group go on, unless the group is known to be past that. */
     default @Nullable Restart restartOf(int group) {
         return null;

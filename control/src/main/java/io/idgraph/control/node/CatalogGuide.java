@@ -83,6 +83,13 @@ public final class CatalogGuide implements Guide {
                 : heartbeats.isEveryNodeAccountedFor() && !heartbeats.isKnownToBeLed(group);
     }
 
+    /** One node alone is no quorum of any group, so one dead machine stops only its own shards. */
+    @Override
+    public List<String> awaitedInDoubt() {
+        List<String> unheard = heartbeats.isAnswered() ? List.of() : news.askUnheard();
+        return unheard.size() > 1 ? unheard : List.of();
+    }
+
     @Override
     public boolean mayAcceptLossOf(int group) {
         return group != ShardEntry.CONTROL_GROUP;

@@ -1,6 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Futures;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +54,15 @@ public final class PeerNews {
     /** Completes once the control leader has had that chance too, or else every peer in its stead. */
     CompletableFuture<Void> informed() {
         return informed;
+    }
+
+    /** The nodes that have not answered since the start. Some are asked again. */
+    List<String> askUnheard() {
+        List<String> unheard = LoopIds.nodesOf(link.members()).stream()
+                .filter(node -> !answered.contains(node) && !LoopIds.shareNode(node, link.localNode()))
+                .toList();
+        unheard.stream().limit(ASKED_MAX).forEach(this::ask);
+        return unheard;
     }
 
     void leaderAnswered() {

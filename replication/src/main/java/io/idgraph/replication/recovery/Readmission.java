@@ -50,6 +50,7 @@ public final class Readmission {
     private RollCall rollCall;
     private @Nullable LogCopy copy;
     private long inDoubtSinceMillis = Long.MAX_VALUE;
+    private boolean isSparedOutsiders;
     private int termAfterCopy;
     private int waitedHeartbeats;
 
@@ -82,7 +83,10 @@ public final class Readmission {
 
     /** Takes an operator's word that the disk has not gone back, if that is all that it waits for. */
     public void vouch() {
-        if (takesOperatorsWord()
+        long lately = context.now() - context.settings().silenceMillis();
+        if (!awaitedInDoubt().isEmpty() && presentSince(lately).isWhole()) {
+            isSparedOutsiders = true; // The doubt stays, so that a false word repeats no ID.
+        } else if (takesOperatorsWord()
                 && !parting.isUnderWay()
                 && rollCall.roster(state()).members().contains(context.self())) {
             LOG.warn("Group {} takes this node in on an operator's word", store.id());
@@ -223,6 +227,13 @@ public final class Readmission {
         return rollCall.rosterSince(millis, state());
     }
 
+    /** The nodes outside the group that this replica waits for, now that its roll call is complete. */
+    List<String> awaitedInDoubt() {
+        return inDoubtSinceMillis == Long.MAX_VALUE || isSparedOutsiders || isProven() || copy != null
+                ? List.of()
+                : context.guide().awaitedInDoubt();
+    }
+
     boolean hasHadTimeToAnswer(String node) {
         return rollCall.hasHadTimeToAnswer(node);
     }
@@ -235,6 +246,7 @@ public final class Readmission {
         rollCall = next;
         copy = null;
         inDoubtSinceMillis = Long.MAX_VALUE;
+        isSparedOutsiders = false;
         waitedHeartbeats = 0;
     }
 
@@ -305,8 +317,8 @@ public final class Readmission {
     }
 
     /**
-     * The disks may be snapshots of a group that has since moved, so they wait for word of that. Not for long, as the
-     * control group may be down.
+     * The disks may be snapshots of a group that has since moved, so they wait for word of that. Not for long if the
+     * other nodes answer, as the control group may be down.
      */
     private boolean hasWaitedForNewerNodes() {
         inDoubtSinceMillis = Math.min(inDoubtSinceMillis, context.now());
@@ -316,7 +328,9 @@ public final class Readmission {
         // The doubt may rest on what a new group's founders said a moment before they were admitted.
         Set<String> askedAgain =
                 presentSince(inDoubtSinceMillis + silence / 2).states().keySet();
-        return mayGoOn && askedAgain.containsAll(rollCall.roster(state()).members());
+        return awaitedInDoubt().isEmpty()
+                && mayGoOn
+                && askedAgain.containsAll(rollCall.roster(state()).members());
     }
 
     private void admit() {

@@ -3,6 +3,7 @@ package io.idgraph.replication.recovery;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import java.util.Collection;
 import java.util.List;
@@ -47,7 +48,8 @@ public final class Rescue {
         if (reopening != null || !admission.isLonely()) {
             return accepted;
         }
-        return stallOf(survivors());
+        Survivors survivors = survivors();
+        return survivors.stallCause() == null ? stallInDoubt(survivors.present()) : stallOf(survivors);
     }
 
     public void acceptLoss(Collection<String> gone) {
@@ -128,6 +130,17 @@ public final class Rescue {
                 && survivors.present().absent().stream().allMatch(admission::hasHadTimeToAnswer);
         Stall.Cause cause = isHeir && hasHeardAll ? survivors.stallCause() : null;
         return cause == null ? null : survivors.stall(store.id(), context.self(), cause);
+    }
+
+    /** The first of those that wait reports it, since the best log may be that of one which does not. */
+    private @Nullable Stall stallInDoubt(Roster present) {
+        List<String> unproven = present.membersThatAre(state -> state.trust() == Trust.UNPROVEN);
+        boolean reports =
+                present.isInDoubt() && context.guide().hasAskedAround() && unproven.indexOf(context.self()) == 0;
+        List<String> awaited = reports ? admission.awaitedInDoubt() : List.of();
+        return awaited.isEmpty()
+                ? null
+                : new Stall(store.id(), Stall.Cause.UNPROVEN_DISKS, context.self(), awaited, List.of(), unproven);
     }
 
     private void reopen(Survivors survivors) {
