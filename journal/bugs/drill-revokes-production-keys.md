@@ -3,5 +3,5 @@
 - **Found by** a model testing the fixes to recovery.
 - **How it showed.** Valid keys got 401.
 - **Cause.** The census takes every folder's revocations.
-- **Fix.** None has been tried. The test is expected to fail.
-- **Test.** `OpenColdRestoreIssuesTest.aKnownDrillRevokesNoKeyOfProduction`.
+- **Fix.** It takes those that a restore takes. Nor does a drill's folder vouch that none is missing.
+- **Test.** `LateArchiveTest.aKnownDrillRevokesNoKeyOfProduction`.

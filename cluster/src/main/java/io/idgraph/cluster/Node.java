@@ -134,7 +134,7 @@ public final class Node {
                 group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : shards.create(group));
 
         var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
-        var archives = new Archives(platform, control.directory().backups()::setting);
+        var archives = new Archives(platform, control.directory().backups());
         control.reportProblems(archives::problems);
         var meter = new ReadMeter(loop);
         var questions = new SliceQuestions(

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.archive;
 
+import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.ObjectStore;
@@ -8,6 +9,7 @@ import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +18,20 @@ public final class Archives {
     private final Loop loop;
     private final ObjectStore.Opener stores;
     private final Supplier<BackupSetting> setting;
+    private final BooleanSupplier mayWrite;
     private Faults faults;
     private long faultsOf;
 
     public Archives(Platform platform, Supplier<BackupSetting> setting) {
+        this(platform, setting, () -> setting.get().writes());
+    }
+
+    public Archives(Platform platform, BackupCatalog catalog) {
+        this(platform, catalog::setting, catalog::mayWrite);
+    }
+
+    private Archives(Platform platform, Supplier<BackupSetting> setting, BooleanSupplier mayWrite) {
+        this.mayWrite = mayWrite;
         loop = platform.loop();
         stores = platform.stores();
         this.setting = setting;
@@ -34,7 +46,7 @@ public final class Archives {
     /** Where the cluster writes, or null if it has no archive or may only read it. */
     public @Nullable Destination destination() {
         BackupSetting now = setting();
-        return now.writes() ? new Destination(open(now.url()), now.cluster()) : null;
+        return mayWrite.getAsBoolean() ? new Destination(open(now.url()), now.cluster()) : null;
     }
 
     /** Throws {@code INVALID} if the URL names no store. */

@@ -2,12 +2,15 @@ package io.idgraph.cluster.archive;
 
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Which folders of its archive count for a cluster's own tenants, in a census and in a recovery alike.
@@ -39,9 +42,14 @@ public record OwnFolders(
                         .toList());
     }
 
-    /** Whether the folder may have begun after the one that a cold backup names. Those of two URLs have no order. */
+    /** Whether it is the folder that a cold backup names, or may have begun later. Those of two URLs have no order. */
     public boolean mayFollowBackup(long cluster) {
-        return ownClusters.isEmpty() || cluster > ownClusters.getLast() || (isWriting && !gone.isEmpty());
+        return cluster >= ofBackup() || (isWriting && !gone.isEmpty());
+    }
+
+    /** The one that the cluster wrote to until its disks went back, or 0. */
+    private long ofBackup() {
+        return ownClusters.size() > (isWriting ? 1 : 0) ? ownClusters.getLast() : 0;
     }
 
     /** As {@link #doubtAfter}, for a tenant of a cold backup. It takes 0 if no snapshot was found. */
@@ -63,8 +71,10 @@ public record OwnFolders(
     /**
      * Those in which the tenant may have gone on, latest first. A forebear's entries after the fork are not its own, and nor
      * are those of a cluster that began while this one was writing.
+     *
+     * @param hasGoneBack whether the tenant is from a cold backup, and so may be older than folders that precede the present one
      */
-    public List<Registers.Source> sourcesOf(TenantEntry tenant) {
+    public List<Registers.Source> sourcesOf(TenantEntry tenant, boolean hasGoneBack) {
         TenantLineage lineage = tenant.lineage();
         long first = ownClusters.isEmpty() ? Long.MAX_VALUE : ownClusters.getLast();
         return registers.foldersFor(own(), tenant.name(), lineage).stream()
@@ -72,9 +82,32 @@ public record OwnFolders(
                 .flatMap(folder -> registers.find(tenant.name(), folder.cluster()).stream()
                         .filter(source -> source.folder().equals(folder)))
                 .filter(source -> source.lineage().descendsFrom(lineage.id())
-                        || (source.cluster() > first
+                        || ((hasGoneBack && isWriting ? mayFollowBackup(source.cluster()) : source.cluster() > first)
                                 && !lineage.descendsFrom(source.lineage().id())))
                 .toList();
+    }
+
+    public static boolean hasDeletedAny(Registers registers, long own, List<TenantEntry> tenants) {
+        Set<Long> lineages =
+                tenants.stream().map(tenant -> tenant.lineage().id()).collect(Collectors.toSet());
+        return registers.deletionsFor(own, tenants).stream()
+                .anyMatch(deletion -> lineages.contains(deletion.lineage().id()));
+    }
+
+    /** Those of a drill do not count. */
+    public Set<KeyHash> revoked() {
+        return registers.revokedFor(own());
+    }
+
+    /** False if the cluster stopped before its first register was saved, or later went on without this archive. */
+    public boolean hasAllRevocations(List<TenantEntry> tenants) {
+        return registers.latestWithKeys().stream()
+                .anyMatch(latest -> !registers.mayLackRevocations(tenants.stream()
+                        .flatMap(tenant -> sourcesOf(tenant, true).stream())
+                        .filter(source -> !source.isLone())
+                        .mapToLong(Registers.Source::cluster)
+                        .max()
+                        .orElse(latest)));
     }
 
     /** Oldest first. One that is listed as lost was no copy until then, so all that its forebears removed counts for it. */
@@ -95,7 +128,7 @@ public record OwnFolders(
 
     /** Why a tenant whose last snapshot is in this cluster's folder may have gone on where no folder shows it. */
     public Optional<String> doubtAfter(long cluster) {
-        if (registers.isClosed(cluster)) {
+        if (registers.wasLeft(cluster)) {
             return Optional.of(
                     "the cluster went on without the archive " + archive.url()
                             + ", which lacks its later events and erasures (if it got another, run idgraph backup set with that first)");

@@ -4,8 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.cluster.archive.OwnFolders;
+import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.backup.BackupMessages.CheckArchive;
+import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Calls;
@@ -50,16 +53,9 @@ final class ArchiveSetup {
             BackupSetting old = context.catalog().setting();
             long keep =
                     keepMillis.orElse(old.hasArchive() && old.keepMillis() > 0 ? old.keepMillis() : USUAL_KEEP_MILLIS);
-            return Waits.until(
-                            context.loop(),
-                            deadline,
-                            clusterAt(context.archives().open(url), old, abandons))
+            return inTime(url, clusterAt(context.archives().open(url), old, abandons), deadline)
                     .thenCompose(cluster -> {
-                        var setting = new BackupSetting(
-                                url,
-                                keep,
-                                cluster.orElseThrow(() -> new ServiceException(
-                                        Failure.UNAVAILABLE, "the archive " + url + " did not answer in time")));
+                        var setting = new BackupSetting(url, keep, cluster);
                         return change(old, setting, abandons, deadline).thenCompose(isSet -> {
                             BackupSetting now =
                                     isSet ? setting : context.catalog().setting();
@@ -88,8 +84,32 @@ final class ArchiveSetup {
     }
 
     private CompletableFuture<Boolean> change(BackupSetting old, BackupSetting next, boolean abandons, long deadline) {
-        return new Leaving(context, old, next)
-                .with(abandons, () -> context.catalog().replace(old, next, deadline));
+        BackupCatalog catalog = context.catalog();
+        return inTime(next.url(), needsCensus(old, next), deadline)
+                .thenCompose(needsCensus -> new Leaving(context, old, next)
+                        .with(
+                                abandons,
+                                () -> needsCensus
+                                        ? catalog.replaceWithCensus(old, next, deadline)
+                                        : catalog.replace(old, next, deadline)));
+    }
+
+    /** Whether the archive knows a cluster that has gone back, and is not the one that its census has read. */
+    private CompletableFuture<Boolean> needsCensus(BackupSetting old, BackupSetting next) {
+        BackupCatalog catalog = context.catalog();
+        boolean wasRead = old.url().equals(next.url()) && old.wasWritten();
+        return !next.writes() || wasRead || !catalog.awaitsArchive()
+                ? completedFuture(false)
+                : Registers.read(context.archives().open(next.url()))
+                        .thenApply(registers ->
+                                !Leaving.forebears(registers, catalog).isEmpty()
+                                        || OwnFolders.hasDeletedAny(registers, next.cluster(), catalog.tenants()));
+    }
+
+    private <T> CompletableFuture<T> inTime(String url, CompletableFuture<T> answer, long deadline) {
+        return Waits.until(context.loop(), deadline, answer)
+                .thenApply(found -> found.orElseThrow(() ->
+                        new ServiceException(Failure.UNAVAILABLE, "the archive " + url + " did not answer in time")));
     }
 
     /** The cluster keeps its ID only where it has been writing all along. A refusal is final, so clients show it at once. */

@@ -6,6 +6,7 @@ import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.Levels;
@@ -14,6 +15,7 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -98,12 +100,15 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
 
     /** A restored cluster has no folder there, but may revoke the keys of those that it came from. */
     private CompletableFuture<Void> markForebears() {
-        Set<KeyHash> known = new HashSet<>(context.catalog().revoked());
-        context.catalog().keys().forEach(key -> known.add(key.hash()));
         return Registers.read(context.archives().open(old.url()))
                 .thenCompose(registers -> Sweep.over(
-                        registers.clustersWithAnyOf(known, context.catalog().tenants()),
-                        cluster -> put(ArchivePaths.succeeded(cluster))));
+                        forebears(registers, context.catalog()), cluster -> put(ArchivePaths.succeeded(cluster))));
+    }
+
+    static List<Long> forebears(Registers registers, BackupCatalog catalog) {
+        Set<KeyHash> known = new HashSet<>(catalog.revoked());
+        catalog.keys().forEach(key -> known.add(key.hash()));
+        return registers.clustersWithAnyOf(known, catalog.tenants());
     }
 
     /** A create fails if it finds an earlier mark just as that is taken back. */

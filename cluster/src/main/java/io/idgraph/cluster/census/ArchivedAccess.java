@@ -21,14 +21,13 @@ import java.util.function.LongSupplier;
 record ArchivedAccess(OwnFolders folders, Censuses censuses) {
     CompletableFuture<Void> takeBack(List<TenantEntry> tenants, LongSupplier deadline) {
         return newerFolders().thenCompose(newer -> {
-            long own = folders.own();
             List<KeyEntry> keys = new ArrayList<>();
             SortedMap<Integer, Quota> quotas = new TreeMap<>();
             // Only this cluster keeps its tenants' lineages. Another's keys for every tenant must open nothing here.
-            long latestSelf = own;
+            long latestSelf = folders.isWriting() ? 0 : folders.own();
             for (TenantEntry tenant : tenants) {
-                List<Registers.Source> sources = folders.sourcesOf(tenant).stream()
-                        .filter(source -> !source.isLone() && source.cluster() >= own)
+                List<Registers.Source> sources = folders.sourcesOf(tenant, true).stream()
+                        .filter(source -> !source.isLone() && folders.mayFollowBackup(source.cluster()))
                         .toList();
                 if (!sources.isEmpty()) {
                     Registers.Source latest = sources.getFirst();

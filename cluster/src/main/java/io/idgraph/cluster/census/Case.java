@@ -82,14 +82,17 @@ final class Case {
         return latestHome().map(home -> census.covers(home.shard())).orElse(true);
     }
 
-    Ruling rule(Reach reach) {
+    /** @param atRestore that of a cold restore's first census, if the shards have served since */
+    Ruling rule(Reach reach, @Nullable Verdict atRestore) {
         long archived = reach.position();
+        String fork = atRestore == null ? null : atRestore.forkFrom(archived);
         Part latest = latestHome().orElse(null);
         // A recovery must not take part of a replay for all that there was.
         long furthest = parts.values().stream()
                 .mapToLong(part -> part.certainPosition() + (part.home() != null && isUnfinished(part) ? 1 : 0))
                 .reduce(archived, Math::max);
-        String flaw = Verdict.causeOf(latest == null ? lostHome() : flawOf(latest, archived), reach.doubt());
+        String flaw = Verdict.causeOf(
+                latest == null ? lostHome() : flawOf(latest, archived).orElse(fork), reach.doubt());
         if (latest != null && flaw == null) {
             return Ruling.sound(
                     finding(latest, new Verdict(census.number(), stateOf(latest).position(), furthest, null)),
@@ -111,7 +114,7 @@ final class Case {
         return Ruling.unsound(finding, everywhere, lastPolicy());
     }
 
-    private @Nullable String flawOf(Part home, long archived) {
+    private Optional<String> flawOf(Part home, long archived) {
         HomeState state = stateOf(home);
         return parts.values().stream()
                 .flatMap(part -> Stream.ofNullable(part.whySetAside()))
@@ -139,8 +142,7 @@ final class Case {
                 .or(() -> when(
                         census.covers(home.shard()) && archived > state.certainPosition(),
                         "the archive has its log to position " + archived + ", and its home only to "
-                                + state.certainPosition()))
-                .orElse(null);
+                                + state.certainPosition()));
     }
 
     /** Between shards that have lost nothing there is none, and their reports are from different moments. */

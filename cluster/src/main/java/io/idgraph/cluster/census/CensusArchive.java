@@ -2,7 +2,6 @@ package io.idgraph.cluster.census;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedBars;
-import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.OwnFolders;
 import io.idgraph.cluster.archive.Registers;
@@ -13,6 +12,7 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** What a census asks of the cluster's archive, if it has one. The futures fail while that is out of reach. */
@@ -43,6 +44,7 @@ final class CensusArchive {
     private Map<Integer, Reach> reaches = Map.of();
 
     private int readFor;
+    private BackupSetting readWith = BackupSetting.NONE;
 
     CensusArchive(LeaderContext context, Archives archives) {
         this.archives = archives;
@@ -66,18 +68,27 @@ final class CensusArchive {
                         archive, found.values().stream().map(Leap::eraOf).reduce(onRecord, Math::max)));
     }
 
-    /** Has the directory take the archive's revocations, keys and quotas. Gives false if it has no archive, or that may lack revocations. */
-    CompletableFuture<Boolean> restoreAccess() {
+    /**
+     * Has the directory take the archive's revocations, keys and quotas. Gives false if it has no archive, or that may lack revocations.
+     *
+     * @param hasServed whether an earlier census has let keys be used, so that none may come back in doubt
+     */
+    CompletableFuture<Boolean> restoreAccess(boolean hasServed) {
         if (!backups.setting().hasArchive()) {
             return CompletableFuture.completedFuture(false);
         }
-        return new ArchivedKeys(loop, archives, backups)
-                .revocations()
-                .thenCompose(revoked -> backups.revoke(revoked.hashes(), loop.millis() + COMMIT_MILLIS)
-                        .thenCompose(_ -> OwnFolders.read(archives, backups))
-                        .thenCompose(folders -> new ArchivedAccess(folders, censuses)
-                                .takeBack(backups.tenants(), () -> loop.millis() + COMMIT_MILLIS))
-                        .thenApply(_ -> revoked.areComplete()));
+        LongSupplier deadline = () -> loop.millis() + COMMIT_MILLIS;
+        return OwnFolders.read(archives, backups).thenCompose(folders -> {
+            if (folders.registers().latestWithKeys().isEmpty() && folders.gone().containsAll(folders.ownClusters())) {
+                throw folders.archive().damaged("it has no register of keys");
+            }
+            boolean isComplete = folders.hasAllRevocations(backups.tenants());
+            return backups.revoke(folders.revoked(), deadline.getAsLong())
+                    .thenCompose(_ -> hasServed && !isComplete
+                            ? CompletableFuture.completedFuture(null)
+                            : new ArchivedAccess(folders, censuses).takeBack(backups.tenants(), deadline))
+                    .thenApply(_ -> isComplete);
+        });
     }
 
     /** Has the directory take the archive's deletions. Any that ends a tenant begins the census again. */
@@ -102,12 +113,14 @@ final class CensusArchive {
         if (!backups.setting().hasArchive()) {
             return CompletableFuture.completedFuture(Map.of());
         }
-        if (readFor == census.number()) {
+        BackupSetting setting = backups.setting();
+        if (readFor == census.number() && readWith.equals(setting)) {
             return CompletableFuture.completedFuture(reaches);
         }
         return (census.coversAll() ? inAllFolders(census, reports, tenants) : inOwnFolders(census, reports, tenants))
                 .thenApply(found -> {
                     readFor = census.number();
+                    readWith = setting;
                     reaches = found;
                     return found;
                 });
@@ -117,7 +130,11 @@ final class CensusArchive {
     private CompletableFuture<Map<Integer, Reach>> inAllFolders(
             OpenCensus census, List<ShardReport> reports, List<Case> tenants) {
         return OwnFolders.read(archives, backups)
-                .thenCompose(folders -> new ReachSearch(folders.archive(), census, reports, folders::doubtAfterBackup)
+                .thenCompose(folders -> new ReachSearch(
+                                folders.archive(),
+                                census,
+                                reports,
+                                ShardReport.areAllOpen(reports) ? _ -> Optional.empty() : folders::doubtAfterBackup)
                         .find(tenants.stream()
                                 .map(tenant -> soughtIn(folders, tenant))
                                 .toList()));
@@ -130,7 +147,7 @@ final class CensusArchive {
                     listed == null ? TenantLineage.ofSeed(tenant.tenant().seed()) : listed.lineage();
             return new Sought(tenant.tenant().id(), List.of(), folders.removalsOfLost(lineage));
         }
-        Stream<TenantFolder> later = folders.sourcesOf(listed).stream()
+        Stream<TenantFolder> later = folders.sourcesOf(listed, true).stream()
                 .map(Registers.Source::folder)
                 .filter(folder -> folders.mayFollowBackup(folder.cluster()));
         return new Sought(

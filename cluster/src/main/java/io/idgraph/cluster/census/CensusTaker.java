@@ -121,7 +121,7 @@ public final class CensusTaker {
                 ref -> directory.isReplaced(ref.id(), ref.seed()),
                 ref -> directory.deletions().covers(ref.id(), ref.seed()));
         return archive.reaches(census, reports, tally.mayHaveLostEntries())
-                .thenApply(tally::rulings)
+                .thenApply(reaches -> tally.rulings(reaches, censuses::verdictOn))
                 .thenCompose(rulings -> {
                     Set<Part> before = foundBefore;
                     foundBefore = rulings.stream()
@@ -138,8 +138,9 @@ public final class CensusTaker {
         List<CensusResult.Finding> findings =
                 rulings.stream().map(Ruling::finding).toList();
         return order(rulings)
-                .thenCompose(
-                        _ -> census.coversAll() ? archive.restoreAccess() : CompletableFuture.completedFuture(false))
+                .thenCompose(_ -> census.coversAll()
+                        ? archive.restoreAccess(ShardReport.areAllOpen(reports))
+                        : CompletableFuture.completedFuture(false))
                 .thenCompose(revoked -> (census.coversAll()
                                 ? archive.claimEra(eraOnRecord(reports, findings), censuses.listed())
                                 : CompletableFuture.completedFuture(0L))

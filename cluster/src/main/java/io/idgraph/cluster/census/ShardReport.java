@@ -29,4 +29,9 @@ record ShardReport(
     boolean isClosed() {
         return closure != Shard.OPEN;
     }
+
+    /** So it is when a restored cluster has served before it meets its archive. */
+    static boolean areAllOpen(List<ShardReport> reports) {
+        return reports.stream().noneMatch(ShardReport::isClosed);
+    }
 }

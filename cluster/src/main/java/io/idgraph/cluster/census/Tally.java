@@ -4,6 +4,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,14 +16,17 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One round of reports, sorted by tenant and matched with the directory. It has no effect on anything. */
 final class Tally {
     private final List<Case> judged = new ArrayList<>();
     private final List<Case> replaced = new ArrayList<>();
     private final List<Integer> givenUp = new ArrayList<>();
+    private final boolean hasServed;
 
     /** @param isReplaced whether the directory has given a tenant's records up */
     Tally(
@@ -31,6 +35,7 @@ final class Tally {
             List<TenantEntry> listed,
             Predicate<TenantRef> isReplaced,
             Predicate<TenantRef> isDeleted) {
+        hasServed = census.coversAll() && ShardReport.areAllOpen(reports);
         SortedSet<Integer> reported =
                 reports.stream().map(ShardReport::shard).collect(Collectors.toCollection(TreeSet::new));
         Map<TenantRef, SortedMap<Integer, Part>> parts = new LinkedHashMap<>();
@@ -70,10 +75,11 @@ final class Tally {
     }
 
     /** @param archived by tenant */
-    List<Ruling> rulings(Map<Integer, Reach> archived) {
+    List<Ruling> rulings(Map<Integer, Reach> archived, IntFunction<@Nullable Verdict> earlier) {
         List<Ruling> rulings = new ArrayList<>();
-        judged.forEach(tenant ->
-                rulings.add(tenant.rule(archived.getOrDefault(tenant.tenant().id(), Reach.NONE))));
+        judged.forEach(tenant -> rulings.add(tenant.rule(
+                archived.getOrDefault(tenant.tenant().id(), Reach.NONE),
+                hasServed ? earlier.apply(tenant.tenant().id()) : null)));
         Set<Long> unsoundSeeds = rulings.stream()
                 .map(Ruling::finding)
                 .filter(finding -> !finding.verdict().isSound())
@@ -82,7 +88,7 @@ final class Tally {
         // What has taken its place is no longer whole, so these may be the best records left.
         replaced.stream()
                 .filter(old -> unsoundSeeds.contains(old.tenant().seed()))
-                .forEach(old -> rulings.add(old.rule(Reach.NONE)));
+                .forEach(old -> rulings.add(old.rule(Reach.NONE, null)));
         return rulings;
     }
 

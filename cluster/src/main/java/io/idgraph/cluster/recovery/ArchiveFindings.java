@@ -10,6 +10,9 @@ import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Verdict;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +38,15 @@ record ArchiveFindings(
         if (!archives.setting().hasArchive()) {
             return CompletableFuture.completedFuture(NONE);
         }
-        return patience.with(() -> OwnFolders.read(archives, context.directory().backups()))
+        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
+        return patience.with(() -> OwnFolders.read(archives, context.directory().backups())
+                        .thenCompose(folders -> verdict == null || verdict.doubt() == null
+                                ? CompletableFuture.completedFuture(folders)
+                                : takeRemovals(context, folders, tenant).thenApply(_ -> folders)))
                 .thenCompose(folders -> {
-                    List<TenantFolder> histories = folders.sourcesOf(tenant).stream()
+                    List<TenantFolder> histories = folders
+                            .sourcesOf(tenant, verdict != null && (verdict.isForked() || verdict.doubt() != null))
+                            .stream()
                             .map(Registers.Source::folder)
                             .toList();
                     return SnapshotSearch.among(folders.archive(), patience, histories, Long.MAX_VALUE)
@@ -66,6 +75,16 @@ record ArchiveFindings(
                                                 isLast));
                             });
                 });
+    }
+
+    /** The cluster may have been given this archive after its last census. */
+    private static CompletableFuture<Void> takeRemovals(LeaderContext context, OwnFolders folders, TenantEntry tenant) {
+        if (OwnFolders.hasDeletedAny(folders.registers(), folders.own(), List.of(tenant))) {
+            return ServiceException.failed(
+                    Failure.CONFLICT,
+                    "the archive " + folders.archive().url() + " has the tenant's deletion, so delete it here too");
+        }
+        return context.directory().backups().revoke(folders.revoked(), context.deadline());
     }
 
     /** Whether it settles a doubt that the census had, as after a repair or with the right archive. */

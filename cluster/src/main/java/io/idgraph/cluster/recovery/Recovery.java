@@ -112,7 +112,7 @@ final class Recovery {
                     return makeStandIn(1, 0)
                             .thenCompose(made -> open(
                                     made,
-                                    Math.max(end, furthestOnRecord()),
+                                    Math.max(end, verdict().furthest()),
                                     _ -> policy,
                                     false,
                                     laterBars(0, remains)));
@@ -170,8 +170,7 @@ final class Recovery {
     }
 
     private CompletableFuture<RecoveryPlan> plan(Remains remains) {
-        return patience.with(() ->
-                        RecoveryPlan.make(context, tenant, remains, furthestOnRecord(), archived(), doubtOnRecord()))
+        return patience.with(() -> RecoveryPlan.make(context, tenant, remains, archived(), verdict()))
                 .thenCompose(plan -> plan.prefix() == null || !needsLaterBars(plan)
                         ? CompletableFuture.completedFuture(plan)
                         : remainingBars()
@@ -329,13 +328,7 @@ final class Recovery {
                 () -> Remains.survey(context.groups(), context.directory(), tenant, stops, context.deadline()));
     }
 
-    private @Nullable String doubtOnRecord() {
-        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
-        return verdict == null ? null : verdict.doubt();
-    }
-
-    private long furthestOnRecord() {
-        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
-        return verdict == null ? 0 : verdict.furthest();
+    private Verdict verdict() {
+        return Objects.requireNonNullElse(context.directory().censuses().verdictOn(tenant.id()), Verdict.NONE);
     }
 }

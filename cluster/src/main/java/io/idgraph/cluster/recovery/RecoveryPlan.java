@@ -3,6 +3,7 @@ package io.idgraph.cluster.recovery;
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Verdict;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
@@ -33,20 +34,13 @@ record RecoveryPlan(
     /** Any shard has room for a tenant of this size, or is about to be full anyway. */
     private static final long SMALL_BYTES = 4 << 20;
 
-    /**
-     * @param furthestOnRecord what the last census found, or 0
-     * @param doubtOnRecord why that may not have been all
-     */
+    /** @param verdict what the last census found */
     static CompletableFuture<RecoveryPlan> make(
-            LeaderContext context,
-            TenantEntry tenant,
-            Remains remains,
-            long furthestOnRecord,
-            ArchiveFindings findings,
-            @Nullable String doubtOnRecord) {
+            LeaderContext context, TenantEntry tenant, Remains remains, ArchiveFindings findings, Verdict verdict) {
+        long furthestOnRecord = verdict.furthest();
         HomeRemains home = remains.home();
         ArchivedTenant archived = findings.best();
-        String unsettled = findings.isBeyondDoubt() ? null : doubtOnRecord;
+        String unsettled = findings.isBeyondDoubt() ? null : verdict.doubt();
         String remarks = Stream.of(
                         unsettled,
                         findings.damage(),
@@ -68,6 +62,10 @@ record RecoveryPlan(
         var log = new HomeLog(context, tenant.id(), home);
         return log.keptAfter(0)
                 .thenCombine(fromArchive(archived, log), (first, ofArchive) -> {
+                    // What the home has got since is kept with the old records, and can be sent again from their log.
+                    if (verdict.isForked() && ofArchive.isPresent()) {
+                        return ofArchive.get();
+                    }
                     List<Prefix> prefixes = new ArrayList<>();
                     // A log that begins in an earlier edition is replayed on one shard, which a spread tenant may not
                     // fit.
@@ -93,7 +91,7 @@ record RecoveryPlan(
                             .reduce((best, next) -> next.rank() > best.rank() ? next : best)
                             .orElse(null);
                 })
-                .thenCompose(longest -> doubtOf(longest, home, furthestOnRecord)
+                .thenCompose(longest -> doubtOf(longest, home, verdict)
                         .thenApply(doubt -> doubt.orElse(
                                 unsettled != null || endsAtFlaw(longest) ? "more of it may have been archived" : null))
                         .thenApply(doubt -> new RecoveryPlan(remains, longest, furthest, doubt, remarks)));
@@ -120,15 +118,19 @@ record RecoveryPlan(
      * tenant, and a lost leader may have committed other entries in place of the home's uncertain ones.
      */
     private static CompletableFuture<Optional<String>> doubtOf(
-            @Nullable Prefix prefix, HomeRemains home, long furthestOnRecord) {
+            @Nullable Prefix prefix, HomeRemains home, Verdict verdict) {
         if (prefix instanceof Prefix.OfArchive of && of.tail() == null) {
             return of.archived()
                     .continues(home)
                     .thenApply(keepsAll -> Optional.of("its home may have entries that the archived history lacks")
                             .filter(_ -> !keepsAll));
         }
-        boolean mayDiffer =
-                home.unearned() > 0 && furthestOnRecord > home.certainPosition() && furthestOnRecord != home.position();
+        if (verdict.isForked() && !(prefix instanceof Prefix.OfArchive)) {
+            return CompletableFuture.completedFuture(Optional.ofNullable(verdict.cause()));
+        }
+        boolean mayDiffer = home.unearned() > 0
+                && verdict.furthest() > home.certainPosition()
+                && verdict.furthest() != home.position();
         return CompletableFuture.completedFuture(Optional.of("its entries after position " + home.certainPosition()
                         + " may not be those that were acknowledged")
                 .filter(_ -> mayDiffer));

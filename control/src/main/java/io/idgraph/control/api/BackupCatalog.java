@@ -14,6 +14,15 @@ public interface BackupCatalog {
     /** Gives false if another change came first. Completes once every reachable node knows. */
     CompletableFuture<Boolean> replace(BackupSetting before, BackupSetting setting, long deadline);
 
+    /** Whether the cluster has written to no archive since its disks went back. It is false at the first level. */
+    boolean awaitsArchive();
+
+    /** As {@link #replace}, but every tenant and key then waits for a census to compare it with the new archive. */
+    CompletableFuture<Boolean> replaceWithCensus(BackupSetting before, BackupSetting setting, long deadline);
+
+    /** What has yet to be compared with the archive must not be written there. */
+    boolean mayWrite();
+
     /** In order of ID, without stand-ins and the copies that recoveries have kept, which cannot be read. */
     List<TenantEntry> tenants();
 

@@ -33,6 +33,11 @@ public record BackupSetting(String url, long keepMillis, long cluster) {
         return cluster != 0;
     }
 
+    /** Whether the cluster wrote there until its disks went back. One that a restore has only read keeps nothing. */
+    public boolean wasWritten() {
+        return hasArchive() && !writes() && keepMillis > 0;
+    }
+
     public BackupSetting asShown() {
         return hasArchive() ? this : NONE;
     }

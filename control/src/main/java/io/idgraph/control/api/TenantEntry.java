@@ -21,6 +21,8 @@ public record TenantEntry(
     /** Ends a stand-in's name. No other name can have it. */
     public static final String STAND_IN_SUFFIX = "~";
 
+    private static final long HISTORY_BITS = (1 << 24) - 1;
+
     /** For a tenant that was never restored. */
     public TenantEntry(int id, String name, long seed, int home, int wantedHome, List<Integer> wantedShards) {
         this(id, name, seed, TenantLineage.ofSeed(seed), home, wantedHome, wantedShards);
@@ -57,15 +59,25 @@ public record TenantEntry(
         return name.endsWith(STAND_IN_SUFFIX);
     }
 
-    /** These records under a name of their own. Another tenant may go on with the lineage, so they get a child of it. */
-    public TenantEntry listedAsLost(String lostName) {
+    /**
+     * These records under a name of their own. Another tenant may go on with the lineage, so they get a child of it.
+     *
+     * @param history tells it from the child that another restore of the same backup has made
+     */
+    public TenantEntry listedAsLost(String lostName, long history) {
         return new TenantEntry(
-                id, lostName, seed, lineage.child(lostLineage(lostName)), home, wantedHome, wantedShards);
+                id,
+                lostName,
+                seed,
+                lineage.child(lostLineage(lostName) ^ (history & HISTORY_BITS)),
+                home,
+                wantedHome,
+                wantedShards);
     }
 
     /** It stays so through recoveries. */
     public boolean isListedAsLost() {
-        return lineage.id() == lostLineage(name);
+        return ((lineage.id() ^ lostLineage(name)) & ~HISTORY_BITS) == 0;
     }
 
     private long lostLineage(String lostName) {

@@ -14,8 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Verdict(
         int census, long position, long furthest, @Nullable String cause) {
+    /** For a tenant that no census has concerned. */
+    public static final Verdict NONE = new Verdict(0, 0, 0, null);
+
     /** Shards keep only the cause, so a doubt is part of that text. It is stored, and must not be reworded. */
     private static final String DOUBT = "more of it may have been archived: ";
+
+    /** Likewise. */
+    private static final String FORK = "it went on without what the archive has ";
 
     public static Verdict read(ByteReader in) {
         return new Verdict(in.smallVarint(), in.varint(), in.varint(), in.optional(ByteReader::string));
@@ -47,6 +53,16 @@ public record Verdict(
     /** Why the tenant may have got past {@link #furthest}, or null. */
     public @Nullable String doubt() {
         return cause == null || !cause.contains(DOUBT) ? null : cause.substring(cause.indexOf(DOUBT) + DOUBT.length());
+    }
+
+    /** The cause for a tenant that has served since this verdict, if an archive then turns out to have more. */
+    public @Nullable String forkFrom(long archived) {
+        return isSound() && archived > furthest ? FORK + "from position " + (furthest + 1) + " to " + archived : null;
+    }
+
+    /** Whether its home and the archive have two histories, so that the home's higher position says nothing. */
+    public boolean isForked() {
+        return cause != null && cause.startsWith(FORK);
     }
 
     public boolean isSound() {

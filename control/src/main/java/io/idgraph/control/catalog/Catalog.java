@@ -376,7 +376,7 @@ public final class Catalog {
                 new OldSuccessions(this).reinstate(tenant, inPlaceOf);
             case Change.LossAccepted loss -> new LossChanges(this).accept(loss);
             case Change.ClusterRestored restore -> {
-                losses.restored(restore, backup);
+                losses.restored(restore, backup, level);
                 backup = backup.readOnly();
             }
             case Change.CensusAsked(int shard) -> losses.askForCensus(shard);
@@ -396,7 +396,9 @@ public final class Catalog {
                     level = Math.max(level, next);
                 }
             }
-            case Change.BackupSet(var before, var setting) -> backup = backup.equals(before) ? setting : backup;
+            case Change.BackupSet(var before, var setting) -> new LossChanges(this).setArchive(before, setting, false);
+            case Change.BackupSetWithCensus(var before, var setting) ->
+                new LossChanges(this).setArchive(before, setting, true);
             case Change.KeyCreated(var key) -> keys.add(key);
             case Change.TenantKeyCreated(int id, var key) -> new TenantChanges(this).addKey(id, key);
             case Change.OldKeyCreated(var key) -> keys.add(key, ApiKeys.OLD_TOTAL_MAX);

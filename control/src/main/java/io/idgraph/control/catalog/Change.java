@@ -144,6 +144,9 @@ public sealed interface Change {
     /** Does nothing unless the setting is still {@code before}. */
     record BackupSet(BackupSetting before, BackupSetting setting) implements Change {}
 
+    /** The same, and a cluster that has written to no archive since its restore then takes a census. Since level 2. */
+    record BackupSetWithCensus(BackupSetting before, BackupSetting setting) implements Change {}
+
     /** The first of these gives its ID to a cluster from before there were IDs, if it had no tenant to derive one from. */
     record Marked(long mark) implements Change {}
 
@@ -198,6 +201,7 @@ public sealed interface Change {
             case 45 -> new QuotaSet(in.smallVarint(), Quota.read(in));
             case 57 -> new ShardGivenUp(in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in), BackupSetting.read(in));
+            case 61 -> new BackupSetWithCensus(BackupSetting.read(in), BackupSetting.read(in));
             case 70 -> new Marked(in.i64());
             case 71 -> new LevelRaised(in.smallVarint());
             case 50 -> new ClusterRestored(in.bool(), Lists.readShards(in));
@@ -281,6 +285,8 @@ public sealed interface Change {
             case ShardGivenUp(int shard) -> out.u8(57).varint(shard);
             case BackupSet(var before, var setting) ->
                 out.u8(60).add(before::writeTo).add(setting::writeTo);
+            case BackupSetWithCensus(var before, var setting) ->
+                out.u8(61).add(before::writeTo).add(setting::writeTo);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

@@ -1,6 +1,8 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +23,15 @@ record LossChanges(Catalog catalog) {
         }
     }
 
+    void setArchive(BackupSetting before, BackupSetting setting, boolean needsCensus) {
+        if (catalog.backup.equals(before)) {
+            catalog.backup = setting;
+            if (setting.writes()) {
+                catalog.losses().beginArchiving(needsCensus);
+            }
+        }
+    }
+
     void endCensus(CensusResult result) {
         if (catalog.losses().endCensus(result)) {
             result.givenUp().forEach(new StandInChanges(catalog)::giveUp);
@@ -37,7 +48,8 @@ record LossChanges(Catalog catalog) {
             name += "-0";
         }
         catalog.replaced().remove(old.id());
-        catalog.put(new TenantRecord(old.listedAsLost(name), tenant.partitions(), tenant.homeMoves()));
+        long history = catalog.level() >= Levels.SECOND ? catalog.version() : 0;
+        catalog.put(new TenantRecord(old.listedAsLost(name, history), tenant.partitions(), tenant.homeMoves()));
     }
 
     private void list(CensusResult.Finding found) {

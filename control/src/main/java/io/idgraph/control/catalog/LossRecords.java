@@ -40,6 +40,13 @@ public final class LossRecords {
     /** The version from which the catalog leapt at its last loss. It is 0 once a census has ended. */
     long versionAtLoss;
 
+    /** From a restore until the cluster next writes to an archive. The first level does not keep it. */
+    boolean awaitsArchive;
+
+    public boolean awaitsArchive() {
+        return awaitsArchive;
+    }
+
     public long versionAtLoss() {
         return versionAtLoss;
     }
@@ -91,12 +98,20 @@ public final class LossRecords {
         extendCensus(false, List.of(loss.shard()));
     }
 
-    void restored(Change.ClusterRestored restore, BackupSetting before) {
+    void restored(Change.ClusterRestored restore, BackupSetting before, int level) {
+        awaitsArchive = level >= Levels.SECOND;
         archivedUnder = before.writes() ? before.cluster() : archivedUnder;
         // While revocations are still awaited nothing has served, so this restore forgets none.
         keysSuspended |= !restore.keepsKeys() && !before.writes() && !awaitsRevocations;
         awaitsRevocations |= !restore.keepsKeys();
         extendCensus(true, restore.shards());
+    }
+
+    void beginArchiving(boolean needsCensus) {
+        if (awaitsArchive && needsCensus) {
+            extendCensus(true, List.of());
+        }
+        awaitsArchive = false;
     }
 
     void askForCensus(int shard) {

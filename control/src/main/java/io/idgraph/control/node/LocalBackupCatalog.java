@@ -35,7 +35,26 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) impleme
 
     @Override
     public CompletableFuture<Boolean> replace(BackupSetting before, BackupSetting setting, long deadline) {
-        return link.commit(deadline, new Change.BackupSet(before, setting)).thenCompose(_ -> {
+        return commit(setting, deadline, new Change.BackupSet(before, setting));
+    }
+
+    @Override
+    public boolean awaitsArchive() {
+        return copy.catalog().losses().awaitsArchive();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> replaceWithCensus(BackupSetting before, BackupSetting setting, long deadline) {
+        return commit(setting, deadline, new Change.BackupSetWithCensus(before, setting));
+    }
+
+    @Override
+    public boolean mayWrite() {
+        return setting().writes() && !copy.catalog().losses().holdsAllTenants();
+    }
+
+    private CompletableFuture<Boolean> commit(BackupSetting setting, long deadline, Change... changes) {
+        return link.commit(deadline, changes).thenCompose(_ -> {
             boolean isSet = setting().equals(setting);
             return spread(deadline).thenApply(_ -> isSet);
         });

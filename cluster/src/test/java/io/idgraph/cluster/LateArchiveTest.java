@@ -1,0 +1,171 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.api.RecoveryRequest.EXACT;
+import static io.idgraph.cluster.api.RecoveryRequest.WITH_LOSS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.rpc.Failure;
+import io.idgraph.simulated.Drive;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Cold restores of copies that do not name the archive, or the folder, which has the rest of their history. */
+class LateArchiveTest extends ColdRestoreFixture {
+    @Test
+    void aSecondRestoreDoubtsAnArchiveThatTheFirstLeft() {
+        restoreBackup();
+        setArchive("/other");
+        archiveErasureOfAda();
+        restoreBackup();
+        setArchive("/other");
+
+        assertAdaIsNotServed();
+    }
+
+    @Test
+    void aDeletionInTheMovedArchiveHolds() {
+        setArchive("/other");
+        delete(archive, "shop");
+        restoreBackup();
+        setArchive("/other");
+
+        assertThat(archive.exists("shop")).as("the deleted tenant exists").isFalse();
+    }
+
+    @Test
+    void soDoItsRevocationsAndNewKeys() {
+        KeyHash revoked = makeKey("revoked");
+        List<Drive.Image> withKey = backUp();
+        setArchive("/other");
+        cluster.wish(new Change.KeyRevoked(revoked));
+        KeyHash later = makeKey("later");
+        restore(withKey);
+        awaitCensus();
+        setArchive("/other");
+
+        assertThat(refusalOf(revoked)).isEqualTo(Failure.NOT_FOUND);
+        assertThat(refusalOf(later)).isNull();
+    }
+
+    @Test
+    void aRecoveryKnowsOfTheDeletionThoughTheOldArchiveWasSetFirst() {
+        setArchive("/other");
+        delete(archive, "shop");
+        restoreBackup();
+        setArchive(ARCHIVE);
+        setArchive("/other");
+
+        assertThatThrownBy(() -> recover("shop", WITH_LOSS)).hasMessageContaining("has the tenant's deletion");
+    }
+
+    @Test
+    void aBackupThatNamesNoArchiveDoesNotBuryIt() {
+        restoreFromBeforeArchive(this::archiveErasureOfAda);
+        setArchive(ARCHIVE);
+
+        assertAdaIsNotServed();
+    }
+
+    @Test
+    void whatItTookMeanwhileIsKeptAndItsErasuresHold() {
+        restoreFromBeforeArchive(() -> archiveLink("login:eve"));
+        archiveLink("login:since");
+        archiveErasureOfAda();
+        setArchive(ARCHIVE);
+
+        assertThatThrownBy(() -> recover("shop", EXACT)).hasMessageContaining("--yes");
+        String copy = recover("shop", WITH_LOSS).keptAs();
+        recover(copy, EXACT);
+
+        assertThat(List.of(has("shop", "login:eve"), has("shop", "login:ada"), has(copy, "login:since")))
+                .containsExactly(true, false, true);
+    }
+
+    @Test
+    void tenantsOfWhichTheArchiveHasNoMoreGoOnAndAreArchived() {
+        restoreFromBeforeArchive(() -> {});
+        archiveLink("login:since");
+        write(archive.tenant("new", 1), "login:new");
+        setArchive(ARCHIVE);
+        archiveLink("login:last");
+        turnArchiveOff();
+        setArchive(ARCHIVE);
+
+        assertThat(List.of(has("shop", "login:since"), has("new", "login:new"))).containsOnly(true);
+        assertThat(idOf(archive.restore(RestoreFixture.one("shop", "copy", 0)), "login:last"))
+                .isNotNull();
+    }
+
+    @Test
+    void aKnownDrillRevokesNoKeyOfProduction() {
+        KeyHash key = makeKey("production");
+        RestoreFixture drill = archive.elsewhere();
+        drill.restore(RestoreFixture.one("shop", "shop", 0));
+        drill.archive();
+        drill.cluster.wish(new Change.KeyRevoked(key));
+        drill.cluster.world.runFor(10_000);
+        drill.store().copyTo(archive.store());
+        objectsOf("rival", () -> cluster.world.runFor(90_000));
+        restoreBackup();
+
+        assertThat(refusalOf(key)).isNull();
+    }
+
+    @Test
+    void aSecondKeptCopyOutlivesTheDeletionOfTheFirst() {
+        restoreBackup();
+        archive.archive();
+        archiveErasureOfAda();
+        restoreBackup();
+        String first = recover("shop", WITH_LOSS).keptAs();
+        setArchive(ARCHIVE);
+        delete(archive, first);
+        restoreBackup();
+        String second = recover("shop", WITH_LOSS).keptAs();
+        recover(second, EXACT);
+        archive.archive();
+
+        assertThat(archive.failureOf(RestoreFixture.one(second, "copy", 0)))
+                .as("the restore's refusal")
+                .isNull();
+    }
+
+    private void assertAdaIsNotServed() {
+        boolean isOpen = cluster.failureOf("n1", service -> service.describe(original)) == null;
+        assertThat(isOpen && has("shop", "login:ada"))
+                .as("the erased person is served")
+                .isFalse();
+    }
+
+    private static void delete(RestoreFixture in, String name) {
+        in.cluster.call("n0", service -> service.deleteTenant(name));
+        in.cluster.world.runFor(10_000);
+    }
+
+    private void restoreFromBeforeArchive(Runnable meanwhile) {
+        turnArchiveOff();
+        archive.store().names().forEach(archive.store()::lose);
+        cluster.world.runFor(10_000);
+        List<Drive.Image> without = backUp();
+        archive.archive();
+        meanwhile.run();
+        restore(without);
+        awaitCensus();
+    }
+
+    private KeyHash makeKey(String secret) {
+        KeyHash key = KeyHash.of(secret);
+        cluster.wish(new Change.KeyCreated(new KeyEntry(key, "shop", KeyScope.READ, 0, "")));
+        cluster.world.runFor(10_000);
+        return key;
+    }
+
+    private Failure refusalOf(KeyHash key) {
+        return cluster.failureOf("n1", _ -> cluster.administration("n1").key(key));
+    }
+}
