@@ -93,6 +93,11 @@ public record Event(
                 || (id != null && id.startsWith("auto-restore-"));
     }
 
+    /** A restore carries a suppression's time in an entry of its own. Its other erasures have their floors' times. */
+    boolean datesItsSuppression() {
+        return !isFromSystem() || (id != null && id.startsWith("auto-restore-suppression-"));
+    }
+
     public Event with(@Nullable String otherId, List<String> others) {
         return new Event(op, otherId, ts, others, confirmed, onlyNamed, suppress);
     }

@@ -307,7 +307,7 @@ public final class Model {
             });
         }
         if (event.suppress()) {
-            long since = event.isFromSystem() ? Long.MIN_VALUE : event.ts();
+            long since = event.datesItsSuppression() ? event.ts() : Long.MIN_VALUE;
             keys.forEach(key -> floors.suppress(key, since));
             targets.stream().filter(Member::isLoginOrEmail).forEach(target -> floors.suppress(target.key, since));
         }
