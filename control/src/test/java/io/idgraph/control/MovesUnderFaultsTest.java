@@ -8,11 +8,14 @@ import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.platform.Network;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the control leader decides when it is new, and when a move gets nowhere though every node reports. */
 @Tag("long")
@@ -88,6 +91,39 @@ class MovesUnderFaultsTest {
         cluster.start("n4");
 
         cluster.awaitView("n0", 120_000, view -> replicasOn(view, "n2") == 0);
+    }
+
+    @Test
+    void itIsCalledOffThoughTheControlGroupKeepsChangingItsLeader() {
+        assertWhileLeadersTakeTurns(cluster -> cluster.replicas("n0").groups().stream()
+                .noneMatch(group -> group.id() != 0 && group.members().contains("n3")));
+    }
+
+    @Test
+    @ExpectedToFail(value = "each control leader times a node's silence afresh", withExceptions = AssertionError.class)
+    void andEndsMeanwhile() {
+        assertWhileLeadersTakeTurns(cluster -> cluster.replicas("n0").groups().stream()
+                .noneMatch(group -> group.id() != 0 && group.members().contains("n2")));
+    }
+
+    private static void assertWhileLeadersTakeTurns(Predicate<BareCluster> comesTrue) {
+        var cluster = new BareCluster(1).up(3);
+        cluster.world.machine("n2").kill();
+        cluster.world.runFor(65_000);
+        cluster.world.network().setFilter(sent -> !sent.to().equals("n3") || sent.lane() != Network.Lane.REPLICATION);
+        for (String node : List.of("n3", "n4")) {
+            cluster.world.addMachine(node);
+            cluster.start(node);
+            cluster.world.runFor(10_000);
+        }
+
+        for (int term = 0; term < 6; term++) {
+            String leader = cluster.ask("n0", Administration::cluster).controlLeader();
+            cluster.replicas(leader).group(0).transferLeadership(leader.equals("n0") ? "n1" : "n0");
+            cluster.world.runFor(30_000);
+        }
+
+        assertThat(comesTrue.test(cluster)).isTrue();
     }
 
     @ParameterizedTest

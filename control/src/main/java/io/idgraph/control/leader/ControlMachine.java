@@ -66,7 +66,12 @@ public final class ControlMachine implements StateMachine {
     public @Nullable Object apply(byte[] entry) {
         var in = new ByteReader(entry);
         in.requireVersion("an entry of the control log", ENTRY_FORMAT_VERSION);
-        in.list(Change::read).forEach(catalog::apply);
+        for (Change change : in.list(Change::read)) {
+            catalog.apply(change);
+            if (change instanceof Change.ReplicasWanted order) {
+                moves.noteOrder(order.shard(), loop.millis());
+            }
+        }
         level.reach(catalog.level());
         return null;
     }

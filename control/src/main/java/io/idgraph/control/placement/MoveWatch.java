@@ -35,6 +35,9 @@ public final class MoveWatch {
     private final Map<Integer, Move> moves = new TreeMap<>();
     private final Map<String, Long> shunnedUntil = new HashMap<>();
 
+    /** By shard, when this node heard that its present move was ordered, whoever led. */
+    private final Map<Integer, Long> orderedAt = new HashMap<>();
+
     /** In how many earlier terms this node handed on the control group that it is leaving, and whether it does in this one. */
     private int retreats;
 
@@ -80,10 +83,15 @@ public final class MoveWatch {
         return new Delays(overdue, hopeless, new HashSet<>(shunnedUntil.keySet()), leaderless);
     }
 
-    /** For this node's next term as the control leader, in which every wait begins afresh. */
+    public void noteOrder(int shard, long now) {
+        orderedAt.put(shard, now);
+    }
+
+    /** For this node's next term as the control leader. Only the shards' times carry over. */
     public MoveWatch next() {
         var next = new MoveWatch();
         next.retreats = Math.min(RETREATS_COUNTED_MAX, retreats + (isRetreating ? 1 : 0));
+        next.orderedAt.putAll(orderedAt);
         return next;
     }
 
@@ -115,6 +123,7 @@ public final class MoveWatch {
         private final int failures;
         private long lookedAt;
         private long ledAt;
+        private long inheritedMillis;
         private long ledMillis;
         private long unwellMillis;
         private int turns;
@@ -126,6 +135,10 @@ public final class MoveWatch {
             this.failures = failures;
             lookedAt = now;
             ledAt = now;
+            if (shard.id() != ShardEntry.CONTROL_GROUP) {
+                // The turns are taken again, since the shard may have had no leader to take them.
+                inheritedMillis = now - orderedAt.getOrDefault(shard.id(), now);
+            }
         }
 
         List<String> targets() {
@@ -143,8 +156,8 @@ public final class MoveWatch {
             ledMillis += passed;
             boolean isUnwell = targets().stream().anyMatch(node -> seen.healthOf(node) == Health.RECOVERING);
             unwellMillis = isUnwell ? unwellMillis + passed : 0;
-            long lateMillis =
-                    ledMillis - ((PATIENCE_MILLIS + seen.bytesOf(shard.id()) / BYTES_PER_MILLI_MIN) << failures);
+            long allowedMillis = (PATIENCE_MILLIS + seen.bytesOf(shard.id()) / BYTES_PER_MILLI_MIN) << failures;
+            long lateMillis = ledMillis - Math.max(0, allowedMillis - inheritedMillis);
             hopeless |= unwellMillis > UNWELL_MILLIS_MAX << failures || lateMillis >= TURNS * TURN_MILLIS;
             if (!hopeless && lateMillis >= turns * TURN_MILLIS) {
                 nextLeader = nextLeader(seen, lead.node());
@@ -157,7 +170,7 @@ public final class MoveWatch {
         }
 
         /**
-         * A new control leader begins every wait afresh, so a node that stays hands the group only to one that
+         * A new control leader begins the turns afresh, so a node that stays hands the group only to one that
          * does not or is new. The leaving node comes after the shards have had their turns.
          */
         private @Nullable String nextControlLeader(String leader) {
