@@ -12,6 +12,6 @@ that fits in a frame.
 A read of the old copy that is still under way fails when its segment is deleted. The first version took that for damage to the entry, and
 would have dropped the tail; `GroupLogTest` covers it.
 
-**Not covered.** A stalled replica whose checkpoint is damaged too keeps its log, which may hold the last copy of acknowledged entries.
+**Later.** [A replica whose checkpoint is damaged too](stranded-replica-fills-disk.md) needed more.
 
 **Test.** `CheckpointTest.norDoesAStalledOneWhichStillKeepsEveryEntry`.

@@ -58,6 +58,9 @@ public interface Group {
     /** On a leader, whether a majority of the group are answering, and say that they are seconds behind in applying. */
     boolean areFollowersBehind();
 
+    /** On a leader, whether a replica can catch up only if the writes that may be refused are, for now. */
+    boolean outrunsReplica();
+
     /** A follower may hear of commits some tens of milliseconds late. This asks for them at once, for a short while. */
     void hurry();
 

@@ -52,6 +52,16 @@ public interface Guide {
         return CompletableFuture.completedFuture(true);
     }
 
+    /** Whether the cluster has more nodes than a group has replicas, so that a slow one may be moved. */
+    default boolean hasSpareNode() {
+        return false;
+    }
+
+    /** Whether no release that lacks the log's records for copied entries can open this disk any more. */
+    default boolean mayLogCopies() {
+        return false;
+    }
+
     /** The time that most nodes agree on, if that is known. */
     default OptionalLong agreedMillis() {
         return OptionalLong.empty();

@@ -7,6 +7,7 @@ import io.idgraph.simulated.Drive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTest {
@@ -75,6 +76,39 @@ class CheckpointTest {
         five.start("c");
         five.write(1);
         assertThat(five.history(0).size()).isEqualTo(75);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 25", "3, 25", "4, 25"})
+    void norOneWhoseCheckpointIsDamagedToo(long seed, int lastEntries) {
+        TestCluster five = new TestCluster(seed, 5, 2, SETTINGS);
+        five.move(1, List.of("a", "d", "e"));
+        five.lead("a");
+        five.write(0, 400, 1000);
+        five.world.runFor(10_000);
+        five.machine("c").losePower();
+        five.write(0, lastEntries, 900);
+        five.machine("b").kill();
+        five.machine("a").kill();
+        five.drive("a").corrupt("checkpoint-0", 1000);
+
+        for (int run = 0; run < 20; run++) {
+            five.start("a");
+            five.write(1, 100 + run, 1000);
+            five.world.runFor(37L * run);
+            five.machine("a").kill();
+        }
+        five.start("a");
+        five.write(1, 1000, 1000);
+        five.world.runFor(3000);
+        assertThat(five.drive("a").usedBytes()).isLessThan(2 * SETTINGS.logBytesMax());
+
+        // Only c's state and a's log together have every write.
+        five.machine("a").kill();
+        five.drive("b").wipe();
+        TestCluster.ABC.forEach(five::start);
+        five.awaitAgreement(0);
+        assertThat(five.ledger("b", 0).size()).isEqualTo(400 + lastEntries);
     }
 
     @Test

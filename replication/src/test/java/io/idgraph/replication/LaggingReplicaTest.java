@@ -6,9 +6,8 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restarted replica that stores entries as they come, and is far from having applied them. */
 class LaggingReplicaTest {
@@ -80,9 +79,6 @@ class LaggingReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "waiting for it would let one machine slow all its shards",
-            withExceptions = AssertionError.class)
     void orIfNoNodeCouldReplaceIt() {
         TestCluster cluster = withSlowB(1_000);
         writeTwiceASecond(cluster, 90);
@@ -92,7 +88,7 @@ class LaggingReplicaTest {
 
     @Test
     void otherwiseItsLeaderNamesItForReplacementUntilItRecovers() {
-        TestCluster cluster = withSlowB(1_000);
+        TestCluster cluster = slowB(withLaggingBAndSpareNode(), 1_000);
         cluster.await("b to have loaded", () -> !cluster.host("b").isLoading());
         writeTwiceASecond(cluster, 50);
         assertThat(cluster.group("a", 0).laggards()).isEmpty();
@@ -102,6 +98,16 @@ class LaggingReplicaTest {
         cluster.ledger("b", 0).setMillisPerValue(0);
         writeTwiceASecond(cluster, 10);
         assertThat(cluster.group("a", 0).laggards()).isEmpty();
+    }
+
+    @Test
+    void andWaitsForItIfNoReplacementComes() {
+        TestCluster cluster = slowB(withLaggingBAndSpareNode(), 1_000);
+        writeTwiceASecond(cluster, 200);
+        for (int second = 0; second < 400 && !cluster.group("b", 0).isCaughtUp(); second++) {
+            writeTwiceASecond(cluster, 1);
+        }
+        assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
     }
 
     @Test
@@ -120,7 +126,10 @@ class LaggingReplicaTest {
     }
 
     private static TestCluster withSlowB(long millisPerValue) {
-        TestCluster cluster = withLaggingB(1);
+        return slowB(withLaggingB(1), millisPerValue);
+    }
+
+    private static TestCluster slowB(TestCluster cluster, long millisPerValue) {
         writeTwiceASecond(cluster, 20);
         cluster.ledger("b", 0).setMillisPerValue(millisPerValue);
         cluster.ledger("b", 0).setBacklog(false);
@@ -128,9 +137,10 @@ class LaggingReplicaTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1_500, 1_000_000})
-    void aVoterThatIsMuchSlowerThanTheWritesDelaysNone(long millisPerValue) {
-        TestCluster cluster = withLaggingB(1);
+    @CsvSource({"1500, true", "1000000, true", "1000000, false"})
+    void aVoterThatIsMuchSlowerThanTheWritesDelaysNoneIfItCanBeReplacedOrIsStuck(
+            long millisPerValue, boolean hasSpareNode) {
+        TestCluster cluster = hasSpareNode ? withLaggingBAndSpareNode() : withLaggingB(1);
         cluster.ledger("b", 0).setMillisPerValue(millisPerValue);
         cluster.ledger("b", 0).setBacklog(false);
 
@@ -165,7 +175,18 @@ class LaggingReplicaTest {
     }
 
     private static TestCluster withLaggingB(long seed) {
-        TestCluster cluster = TestCluster.ofThree(seed, ReplicationSettings.defaults());
+        return lagB(TestCluster.ofThree(seed, ReplicationSettings.defaults()));
+    }
+
+    private static TestCluster withLaggingBAndSpareNode() {
+        var cluster = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
+        cluster.write(5);
+        cluster.lead("a");
+        cluster.awaitAgreement();
+        return lagB(cluster);
+    }
+
+    private static TestCluster lagB(TestCluster cluster) {
         cluster.machine("b").kill();
         cluster.write(20);
         Ledger old = cluster.ledger("b", 0);

@@ -127,6 +127,16 @@ final class TestCluster {
             }
 
             @Override
+            public boolean hasSpareNode() {
+                return nodes.size() > ABC.size();
+            }
+
+            @Override
+            public boolean mayLogCopies() {
+                return true;
+            }
+
+            @Override
             public boolean hasAskedAround() {
                 return !uninformed.contains(node);
             }

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.identity.Identity;
@@ -99,6 +100,16 @@ public final class CatalogGuide implements Guide {
     public @Nullable Restart restartOf(int group) {
         RestorePlan plan = identity.plan();
         return plan == null || copy.catalog().generationOf(group) > plan.generation() ? null : plan.restartOf(group);
+    }
+
+    @Override
+    public boolean hasSpareNode() {
+        return copy.catalog().canSpareNode();
+    }
+
+    @Override
+    public boolean mayLogCopies() {
+        return identity.current() >= Levels.SECOND && identity.isSaved();
     }
 
     @Override

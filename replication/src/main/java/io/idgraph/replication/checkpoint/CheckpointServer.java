@@ -31,6 +31,7 @@ final class CheckpointServer {
 
     private final NodeContext context;
     private final GroupStore store;
+    private final LogLeases leases;
     private final Map<String, Download> downloads = new TreeMap<>();
     private final Set<String> opening = new HashSet<>();
 
@@ -39,7 +40,8 @@ final class CheckpointServer {
 
     private long wantedIndex;
 
-    CheckpointServer(NodeContext context, GroupStore store) {
+    CheckpointServer(NodeContext context, GroupStore store, LogLeases leases) {
+        this.leases = leases;
         this.context = context;
         this.store = store;
     }
@@ -47,15 +49,6 @@ final class CheckpointServer {
     /** The index that someone needs a checkpoint to reach. */
     long wantedIndex() {
         return wantedIndex;
-    }
-
-    /** The oldest checkpoint being fetched. Its receiver will need the entries after it. */
-    long oldestServedIndex() {
-        long oldest = Long.MAX_VALUE;
-        for (Download download : downloads.values()) {
-            oldest = Math.min(oldest, download.reader().position().index());
-        }
-        return oldest;
     }
 
     /** @param newest of the last checkpoint that this replica began to write */
@@ -151,6 +144,7 @@ final class CheckpointServer {
 
     private void send(String node, Download download, long offset, long nextOffset, byte[] frame) {
         downloads.put(node, new Download(download.reader(), download.writer(), context.now()));
+        leases.renew(node, download.reader().position().index(), frame.length);
         context.send(node, store.id(), new CheckpointChunk(download.reader().fileId(), offset, nextOffset, frame));
     }
 

@@ -31,6 +31,7 @@ public final class Checkpoints {
     private final NodeContext context;
     private final GroupStore store;
     private final CheckpointOwner owner;
+    private final LogLeases leases;
     private final CheckpointServer server;
 
     private @Nullable CheckpointJob job;
@@ -49,7 +50,12 @@ public final class Checkpoints {
         this.context = context;
         this.store = store;
         this.owner = owner;
-        this.server = new CheckpointServer(context, store);
+        this.leases = new LogLeases(context);
+        this.server = new CheckpointServer(context, store, leases);
+    }
+
+    public LogLeases leases() {
+        return leases;
     }
 
     public boolean isWriting() {
@@ -204,10 +210,24 @@ public final class Checkpoints {
     /** The log may go up to this index. Replicas that lag are waited for, each for as long as the disk allows it. */
     public long keepAfterIndex() {
         long bytesMax = context.store().logBytesMax();
-        return LongStream.of(server.oldestServedIndex(), owner.slowestMatchIndex(), learnerAddedIndex())
+        long needed = leasedBytes() <= context.store().leasedLogBytesMax()
+                ? Math.min(leases.oldestIndex(), store.checkpointIndex())
+                : store.checkpointIndex();
+        return LongStream.of(owner.slowestMatchIndex(), learnerAddedIndex())
                 .filter(index ->
                         index < store.checkpointIndex() && context.store().bytesPinnedBy(store, index) <= bytesMax)
-                .reduce(store.checkpointIndex(), Math::min);
+                .reduce(needed, Math::min);
+    }
+
+    /** Whether a few more writes would leave the disk no room for the log that a peer is catching up with. */
+    public boolean isLeasedLogNearlyFull() {
+        long bytesMax = context.store().leasedLogBytesMax();
+        return leasedBytes() > bytesMax / 4 * 3 && leasedBytes() <= bytesMax;
+    }
+
+    private long leasedBytes() {
+        long index = leases.oldestIndex();
+        return index < store.log().lastIndex() ? context.store().bytesPinnedBy(store, index) : 0;
     }
 
     /** A learner fetches a checkpoint from no earlier than this, and any voter may lead by the time that it has it. */
@@ -250,6 +270,7 @@ public final class Checkpoints {
         }
         seenWeight = ownLogWeight();
         server.heartbeat();
+        leases.expire();
         if (fetch != null) {
             fetch.heartbeat();
         }

@@ -217,7 +217,7 @@ public final class GroupStore {
             eraseWitnessedWord(); // Other voters, or an operator, may admit its owner without asking here.
         }
         log.add(entry);
-        shared.append(id, entry);
+        shared.append(RecordKind.ENTRY, id, entry);
     }
 
     /**
@@ -228,6 +228,19 @@ public final class GroupStore {
         for (int i = 0; i < entries.size(); i++) {
             append(new StoredEntry(previous + 1 + i, entries.get(i)));
         }
+    }
+
+    /** For a rewrite that takes several frames. It changes nothing until {@link #adoptCopies}. */
+    public StoredEntry copy(long index, Entry entry) {
+        var copy = new StoredEntry(index, entry);
+        shared.append(RecordKind.COPY, id, copy);
+        return copy;
+    }
+
+    /** They must be the last that were made, be durable, and equal the end of the log. */
+    public void adoptCopies(List<StoredEntry> copies) {
+        copies.forEach(log::add);
+        shared.record().constant(RecordKind.COPY_ENDS).i32(id).varint(copies.size());
     }
 
     /** Notes progress. Records it if the members change, a multiple of {@code window} is passed, or much was logged. */

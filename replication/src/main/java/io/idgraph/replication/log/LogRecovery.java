@@ -8,8 +8,11 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -31,6 +34,7 @@ final class LogRecovery {
     private final IntFunction<GroupStore> groups;
     private final NavigableSet<Long> numbers = new TreeSet<>();
     private final List<LogSegment> chain = new ArrayList<>();
+    private final Map<Integer, List<StoredEntry>> copies = new HashMap<>();
     private int finishedSegments;
     private boolean isLastFrameDamaged;
     private boolean wasUnchecked;
@@ -160,15 +164,15 @@ final class LogRecovery {
             switch (in.constant(KINDS)) {
                 case ENTRY -> {
                     GroupStore group = groups.apply(in.i32());
-                    StoredEntry entry = new StoredEntry(EntryId.readIndex(in), Entry.read(in));
-                    entry.segment = segment;
-                    entry.offset = frameStart + in.position() - entry.length();
-                    entry.evict();
+                    StoredEntry entry = readEntry(in, segment, frameStart);
                     group.log().add(entry);
                     if (segment.file.version() < FIRST_VERSION_WITH_COMMITS) {
                         group.presumeCommitted(entry.index());
                     }
                 }
+                case COPY ->
+                    copies.computeIfAbsent(in.i32(), _ -> new ArrayList<>()).add(readEntry(in, segment, frameStart));
+                case COPY_ENDS -> adoptCopies(in.i32(), in.smallVarint());
                 case CLEAR -> groups.apply(in.i32()).log().clear(EntryId.read(in));
                 case GROUP -> groups.apply(in.i32()).read(in);
                 case COMMIT -> groups.apply(in.i32()).readCommit(in);
@@ -186,6 +190,21 @@ final class LogRecovery {
         }
         segment.lastFrameOffset = segment.length;
         segment.length = frameStart + frame.length;
+    }
+
+    private static StoredEntry readEntry(ByteReader in, LogSegment segment, long frameStart) {
+        StoredEntry entry = new StoredEntry(EntryId.readIndex(in), Entry.read(in));
+        entry.segment = segment;
+        entry.offset = frameStart + in.position() - entry.length();
+        entry.evict();
+        return entry;
+    }
+
+    /** There are more if an earlier rewrite was cut short, and fewer if a checkpoint has freed the first ones since. */
+    private void adoptCopies(int group, int count) {
+        List<StoredEntry> found = Objects.requireNonNullElse(copies.remove(group), List.of());
+        found.subList(Math.max(0, found.size() - count), found.size())
+                .forEach(groups.apply(group).log()::add);
     }
 
     private void cutAfterDamage(LogSegment segment, Exception cause) {

@@ -35,6 +35,7 @@ public final class NodeStore {
 
     private static final long DELETED_AT_ONCE_BYTES = 256 << 20;
     private static final int LOG_PER_STATE = 2;
+    private static final int LEASED_LOG_FACTOR = 16;
     private static final int SHORT_BELOW_RESERVES = 4;
     private static final int RESERVES_KEPT_FROM_CHECKPOINTS = 2;
     private static final long BEYOND_ANY_LIMIT = Long.MAX_VALUE / 2;
@@ -233,11 +234,21 @@ public final class NodeStore {
      * lowered when the disk is short of space.
      */
     public long logBytesMax() {
+        return logBytesMax(1);
+    }
+
+    /** The limit while a peer is catching up from the log. */
+    public long leasedLogBytesMax() {
+        return logBytesMax(LEASED_LOG_FACTOR);
+    }
+
+    private long logBytesMax(int factor) {
         long room = ownFreeBytes + bytesFrom(0);
         LongSummaryStatistics state =
                 groups.values().stream().mapToLong(GroupStore::checkpointBytes).summaryStatistics();
+        long wanted = factor * Math.max(settings.logBytesMax(), LOG_PER_STATE * state.getSum());
         // The growth must leave room for the next checkpoint, which may be larger, beside the one that it replaces.
-        long grown = Math.min(LOG_PER_STATE * state.getSum(), room - Math.max(0, state.getMax()) * 3 / 2);
+        long grown = Math.min(wanted, room - Math.max(0, state.getMax()) * 3 / 2);
         return Math.min(Math.max(settings.logBytesMax(), grown), Math.max(2 * settings.segmentBytes(), room / 3));
     }
 

@@ -20,5 +20,9 @@ enum RecordKind {
     /** How far one group was known to be committed. Only a reopening goes by it. */
     COMMIT,
     /** A group's parting words. It follows each {@link #GROUP} record while there are any. */
-    WORDS
+    WORDS,
+    /** Since level 2. An entry that the log has already. It counts only once a {@link #COPY_ENDS} follows. */
+    COPY,
+    /** So many of one group's last copies replace its entries. */
+    COPY_ENDS
 }

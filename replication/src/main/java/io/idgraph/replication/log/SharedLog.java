@@ -149,8 +149,8 @@ public final class SharedLog {
         riders.clear();
     }
 
-    void append(int group, StoredEntry entry) {
-        ByteWriter out = record().constant(RecordKind.ENTRY).i32(group).varint(entry.index());
+    void append(RecordKind kind, int group, StoredEntry entry) {
+        ByteWriter out = record().constant(kind).i32(group).varint(entry.index());
         entry.cached().write(out);
         entry.offset = (long) out.size() - entry.length();
         gathering.entries.add(entry);

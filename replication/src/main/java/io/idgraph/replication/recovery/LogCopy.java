@@ -1,5 +1,6 @@
 package io.idgraph.replication.recovery;
 
+import io.idgraph.replication.checkpoint.LogLeases;
 import io.idgraph.replication.log.GroupLog;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -52,6 +53,11 @@ public final class LogCopy {
         }
         long previous =
                 Math.clamp(pull.afterIndex(), Math.min(log.oldestKnownIndex(), log.lastIndex()), log.lastIndex());
+        LogLeases leases = owner.checkpoints().leases();
+        LogLeases.Lease lease = leases.of(node);
+        if (lease != null && previous > lease.index()) {
+            leases.renew(node, previous, 0);
+        }
         long last = log.endOfRun(previous, log.lastIndex(), PULL_BYTES);
         EntryId previousId = log.idAt(previous);
         long commitIndex = store.commitIndex();

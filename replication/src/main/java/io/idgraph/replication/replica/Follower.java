@@ -11,6 +11,8 @@ final class Follower {
     long heardAtMillis;
     long round;
     long appliedIndex;
+    long matchIndex;
+    long keptUpAtMillis;
     boolean isReady;
     boolean isBehind;
     Fitness fitness = Fitness.UNKNOWN;
@@ -27,6 +29,7 @@ final class Follower {
     long freshIndex;
 
     Follower(long nowMillis) {
+        keptUpAtMillis = nowMillis;
         heardAtMillis = nowMillis;
     }
 

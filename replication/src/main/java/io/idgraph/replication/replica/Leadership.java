@@ -1,6 +1,7 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Entry;
@@ -39,7 +40,9 @@ final class Leadership {
     private final int term;
     private final ProbeRounds rounds;
     private final Proposals proposals = new Proposals();
+    private final Checkpoints checkpoints;
     private final Pacer pacer;
+    private final Laggards laggards;
     private final long[] recentCommits = new long[CAUGHT_UP_HEARTBEATS];
 
     private List<String> wanted = List.of();
@@ -54,16 +57,19 @@ final class Leadership {
     private int slowHeartbeats;
     private boolean appendScheduled;
     private boolean awaitsPacer;
+    private boolean isLeasedLogNearlyFull;
     private boolean open;
     private boolean closed;
 
-    Leadership(NodeContext context, GroupStore store, RaftCore raft, ProbeRounds rounds) {
+    Leadership(NodeContext context, GroupStore store, RaftCore raft, ProbeRounds rounds, Checkpoints checkpoints) {
         this.context = context;
         this.store = store;
         this.raft = raft;
         this.term = store.term();
         this.rounds = rounds;
-        this.pacer = new Pacer(store.id());
+        this.checkpoints = checkpoints;
+        this.pacer = new Pacer(store.id(), LogMarks.of(store.log(), context.now()));
+        this.laggards = new Laggards(context, store, raft, rounds, checkpoints.leases(), pacer);
         Arrays.fill(recentCommits, store.log().lastIndex());
     }
 
@@ -211,7 +217,8 @@ final class Leadership {
                 successor = null;
             }
             reconcile();
-            watchLag();
+            laggards.heartbeat();
+            isLeasedLogNearlyFull = checkpoints.isLeasedLogNearlyFull();
             slowHeartbeats = successors().anyMatch(this::isMuchFaster) ? slowHeartbeats + 1 : 0;
             handOverIfUnfit();
             wake();
@@ -304,38 +311,15 @@ final class Leadership {
 
     /** The voters that cannot keep up with the writes while another can, and so would be better off elsewhere. */
     List<String> laggards() {
-        return applyingVoters().anyMatch(this::isCaughtUp)
-                ? applyingVoters()
+        return laggards.applyingVoters().anyMatch(this::isCaughtUp)
+                ? laggards.applyingVoters()
                         .filter(voter -> rounds.follower(voter).lag.isLosingGround())
                         .toList()
                 : List.of();
     }
 
-    private void watchLag() {
-        for (String voter : store.members().without(context.self()).voters()) {
-            Follower follower = rounds.follower(voter);
-            if (isApplying(voter) && follower.fitness.mayLead()) {
-                follower.lag.observe(store.commitIndex(), follower.appliedIndex, context.now());
-            } else {
-                follower.lag.reset();
-            }
-        }
-        // A starting node runs cold code, so its rate says little of what it will soon do.
-        pacer.heartbeat(
-                applyingVoters()
-                        .filter(voter -> !rounds.follower(voter).fitness.isLoading())
-                        .mapToLong(voter -> rounds.follower(voter).appliedIndex)
-                        .summaryStatistics(),
-                context.now());
-    }
-
-    private Stream<String> applyingVoters() {
-        return store.members().voters().stream().filter(this::isApplying);
-    }
-
-    /** Whether it answers, and has its state loaded. */
-    private boolean isApplying(String voter) {
-        return isOtherVoter(voter) && rounds.isAnswering(voter) && rounds.follower(voter).appliedIndex > 0;
+    boolean outrunsReplica() {
+        return isLeasedLogNearlyFull || pacer.isOverrun(context.now());
     }
 
     private void reconcile() {

@@ -282,7 +282,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             endLeadership();
         }
         if (leadership == null && raft != null && raft.isLeader()) {
-            leadership = new Leadership(context, store, raft, new ProbeRounds(context, store, applier, freshness));
+            leadership = new Leadership(
+                    context, store, raft, new ProbeRounds(context, store, applier, freshness), checkpoints);
             leadership.rounds().heartbeat();
         }
         if (leadership != null) {

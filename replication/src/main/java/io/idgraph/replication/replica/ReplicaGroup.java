@@ -105,6 +105,12 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public boolean outrunsReplica() {
+        Leadership leadership = replica.openLeadership();
+        return leadership != null && leadership.outrunsReplica();
+    }
+
+    @Override
     public void hurry() {
         replica.askToHurry();
     }

@@ -23,17 +23,16 @@ class PacerTest {
 
     /** The leader appends one entry at each heartbeat. */
     private static boolean paces(LongUnaryOperator appliedAfterHeartbeats) {
-        var pacer = new Pacer(1);
+        var pacer = new Pacer(1, new LogMarks());
         for (long heartbeats = 1; heartbeats < 500; heartbeats++) {
             long now = heartbeats * HEARTBEAT_MILLIS;
             pacer.appended(INDEX_AT_ELECTION + heartbeats, 1_000, now);
             if (pacer.dueMillis(now) > now) {
                 return true;
             }
-            pacer.heartbeat(
-                    LongStream.of(appliedAfterHeartbeats.applyAsLong(heartbeats), INDEX_AT_ELECTION + heartbeats)
-                            .summaryStatistics(),
-                    now);
+            long applied = appliedAfterHeartbeats.applyAsLong(heartbeats);
+            var laggard = new Pacer.Laggard("b", Pacer.Stage.APPLYING_UNNEEDED, applied, 0);
+            pacer.heartbeat(pacer.isFarBehind(applied, now) ? laggard : null, now);
         }
         return false;
     }

@@ -1,0 +1,95 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.replication.model.Message;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** While one checkpoint is copied, the writes fill the log's usual limit several times. */
+@Tag("long")
+class BusyRebuildTest {
+    private static final ReplicationSettings SETTINGS =
+            new ReplicationSettings(250, 4 << 10, 16 << 10, 32 << 10, 50, 0, 2_000, 0, 0, false, DiskShares.ALONE);
+    private static final int WRITE_MILLIS = 50;
+
+    private final Set<Long> fetchedFiles = new HashSet<>();
+    private TestCluster cluster;
+    private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aWipedVoterNeedsOneCheckpoint(long seed) {
+        start(seed, 3);
+        cluster.drive("c").wipe();
+        cluster.start("c");
+
+        assertThat(writeUntil(() -> isCaughtUp("c"), 120)).isTrue();
+        assertThat(fetchedFiles).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void soDoesALearnerThatIsThreeTimesTooSlow(long seed) {
+        start(seed, 4);
+        Group group = cluster.group("a", 0);
+        group.moveTo(List.of("a", "b", "d"));
+        assertThat(writeUntil(() -> cluster.ledger("d", 0) != null, 60)).isTrue();
+        cluster.ledger("d", 0).setMillisPerValue(3 * WRITE_MILLIS);
+
+        assertThat(writeUntil(() -> group.voters().contains("d"), 400)).isTrue();
+        assertThat(fetchedFiles).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void oneThatDiesMeanwhileHoldsUpNeitherTheLogNorTheWrites(long seed) {
+        start(seed, 3);
+        cluster.drive("c").wipe();
+        cluster.start("c");
+        writeUntil(() -> false, 20);
+        cluster.machine("c").kill();
+        writeUntil(() -> false, 15);
+
+        int before = cluster.history(0).size();
+        writeUntil(() -> false, 10);
+
+        assertThat(cluster.history(0).size() - before).isGreaterThan(9_000 / WRITE_MILLIS);
+        assertThat(cluster.drive("a").fileNames())
+                .filteredOn(name -> name.startsWith("log-"))
+                .hasSizeLessThan((int) (2 * SETTINGS.logBytesMax() / SETTINGS.segmentBytes()));
+    }
+
+    private void start(long seed, int nodes) {
+        cluster = new TestCluster(seed, nodes, 1, SETTINGS);
+        cluster.write(0, 6_000, 0);
+        cluster.lead("a");
+        cluster.machine("c").kill();
+        cluster.drop((_, message) -> {
+            if (message instanceof Message.CheckpointChunk chunk && chunk.offset() > 0) {
+                fetchedFiles.add(chunk.fileId());
+            }
+            return false;
+        });
+    }
+
+    private boolean isCaughtUp(String node) {
+        return cluster.group(node, 0) != null && cluster.group(node, 0).stalenessMillis() < 2_000;
+    }
+
+    private boolean writeUntil(BooleanSupplier condition, int seconds) {
+        for (int i = 0; i < seconds * 1_000 / WRITE_MILLIS && !condition.getAsBoolean(); i++) {
+            if (lastWrite.isDone()) {
+                lastWrite = cluster.propose("a", 0, 250);
+            }
+            cluster.world.runFor(WRITE_MILLIS);
+        }
+        return condition.getAsBoolean();
+    }
+}
