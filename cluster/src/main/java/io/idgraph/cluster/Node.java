@@ -139,7 +139,7 @@ public final class Node {
         var meter = new ReadMeter(loop);
         var questions = new SliceQuestions(
                 shards, calls, groups, meter, settings.shards().localQuestionBytes());
-        capacity = new Capacity(context, shards, calls, groups, replicas, self, siblings);
+        capacity = new Capacity(context, shards, calls, groups, replicas, control.directory(), self, siblings);
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
         var homes = new LeaderContext(

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node n2 has far less memory than its peers, and must hold whatever they take while it is away. */
 class AbsentNodeTest {
@@ -34,10 +35,22 @@ class AbsentNodeTest {
         cluster.start("n2");
         fill();
 
-        long bytes = IntStream.range(0, loops)
-                .mapToLong(i -> cluster.graphBytes(LoopIds.of("n2", i)))
-                .sum();
-        assertThat(bytes).isBetween(SMALL_BYTES / 5, SMALL_BYTES / 5 * 4);
+        assertThat(bytesOnSmallNode(loops)).isBetween(SMALL_BYTES / 5, SMALL_BYTES / 5 * 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void norAfterItsPeersHaveRestarted(int loops) {
+        start(loops);
+        cluster.nodeMachines().forEach(machine -> machine.kill());
+        cluster.start("n0");
+        cluster.start("n1");
+        cluster.world.runFor(15_000);
+        fill();
+        cluster.start("n2");
+        fill();
+
+        assertThat(bytesOnSmallNode(loops)).isBetween(SMALL_BYTES / 5, SMALL_BYTES / 5 * 4);
     }
 
     @Test
@@ -72,6 +85,12 @@ class AbsentNodeTest {
         cluster.world.runFor(10_000);
 
         assertThat(write(shop)).isNull();
+    }
+
+    private long bytesOnSmallNode(int loops) {
+        return IntStream.range(0, loops)
+                .mapToLong(i -> cluster.graphBytes(LoopIds.of("n2", i)))
+                .sum();
     }
 
     private void start(int loops) {

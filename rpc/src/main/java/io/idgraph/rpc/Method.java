@@ -84,7 +84,8 @@ public enum Method {
     SURVEY_USAGE,
     RANK_TENANTS,
     /** Since level 2. */
-    PURGE_NODE;
+    PURGE_NODE,
+    HOLD_ROOM;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

@@ -28,10 +28,15 @@ import java.util.stream.Stream;
 public final class BlockScales {
     private static final int IDENTIFIERS_PER_TASK = 256;
 
-    /** A guess may take only this part of the room, since it keeps out other blocks until the request has ended. */
-    private static final int GUESS_ONE_IN = 4;
+    /** Blocks that take less of the room than this may go ahead on a guess, and without asking other nodes. */
+    private static final int LARGE_ONE_IN = 16;
+
+    /** By then every node's survey counts what a block has added. */
+    private static final long SURVEYED_MILLIS = 500;
 
     private final Loop loop;
+    private final Capacity capacity;
+    private final int shard;
     private final HomeReplica home;
     private final Write write;
     private final WriteQueue.NodeBudget budget;
@@ -45,12 +50,16 @@ public final class BlockScales {
 
     public BlockScales(
             Loop loop,
+            Capacity capacity,
+            int shard,
             HomeReplica home,
             Write write,
             WriteQueue.NodeBudget budget,
             LongSupplier room,
             Function<List<Identifier>, CompletableFuture<Resolution>> lookUp) {
         this.loop = loop;
+        this.capacity = capacity;
+        this.shard = shard;
         this.home = home;
         this.write = write;
         this.budget = budget;
@@ -65,21 +74,33 @@ public final class BlockScales {
 
     /** Fails unless they fit. If they do, their room is held until the write has ended. */
     public CompletableFuture<Void> admit() {
-        long free = room.getAsLong() - budget.blockBytes;
+        // The blocks may also cut the links that are under way, or in the same request.
+        long ofLinks = budget.weight() + (write.batch().hasLinks() ? write.growth() : 0);
+        long free = room.getAsLong() - capacity.holds().bytes() - ofLinks;
         long known = BlockReserve.copies(home) * bytes;
         long guessed = BlockReserve.copies(home) * worstOfOne * unweighed;
         if (known > Math.max(0, free)) {
-            return ServiceException.failed(
-                    Failure.OVERLOADED,
-                    "a node of this tenant has no room for the links that these blocks would cut;"
-                            + " send fewer at a time, add nodes, or raise --memory");
+            return refusal();
         }
-        if (guessed > Math.max(0, free - known) / GUESS_ONE_IN) {
+        if (guessed > Math.max(0, free - known) / LARGE_ONE_IN) {
             return weighSome().thenCompose(_ -> Futures.sleep(loop, 0)).thenCompose(_ -> admit());
         }
-        budget.blockBytes += known + guessed;
-        Futures.whenDone(write.result(), (_, _) -> budget.blockBytes -= known + guessed);
-        return CompletableFuture.completedFuture(null);
+        if (known + guessed <= Math.max(0, free) / LARGE_ONE_IN) {
+            capacity.holds().holdHere(known + guessed, write.result());
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<?> surveyed = write.result().thenCompose(_ -> Futures.sleep(loop, SURVEYED_MILLIS));
+        capacity.holds().holdHere(known + guessed, surveyed);
+        return capacity.holds()
+                .holdOnPeers(capacity.membersOf(shard), known + guessed, surveyed)
+                .thenCompose(fits -> fits ? CompletableFuture.completedFuture(null) : refusal());
+    }
+
+    private static CompletableFuture<Void> refusal() {
+        return ServiceException.failed(
+                Failure.OVERLOADED,
+                "a node of this tenant has no room for the links that these blocks would cut;"
+                        + " send fewer at a time, add nodes, or raise --memory");
     }
 
     private CompletableFuture<Void> weighSome() {

@@ -4,6 +4,7 @@ import io.idgraph.cluster.admission.PeerRooms.Shortage;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
+import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.NodeMemory;
@@ -52,6 +53,7 @@ public final class Capacity {
     private final long lowBytes;
 
     private final PeerRooms peers;
+    private final BlockHolds holds;
     private final Int2LongMap ceilings = new Int2LongOpenHashMap();
     private Int2ObjectMap<MemorySurvey.Use> largeTenants = Int2ObjectMaps.emptyMap();
     private MemorySurvey survey = MemorySurvey.AMPLE;
@@ -61,13 +63,13 @@ public final class Capacity {
     private long heapWritesSurveyed;
     private double heapShare;
 
-    /** A fifth of the memory is left for the heap, buffers and writes under way. */
     public Capacity(
             ShardContext context,
             Shards shards,
             Calls calls,
             GroupCalls groups,
             Replicas replicas,
+            Directory directory,
             NodeInfo node,
             Siblings siblings) {
         this.siblings = siblings;
@@ -78,11 +80,13 @@ public final class Capacity {
         this.groups = groups;
         this.replicas = replicas;
         scales = new GiantScales(loop, this::giantsWeighed);
-        tableBytesMax = node.memoryBytes() / 5 * 4;
+        tableBytesMax = tableBytesMax(node.memoryBytes());
         lowBytes = Math.min(3 * EventWeight.REQUEST_MAX, tableBytesMax / 3);
         shards.setLargeAbove(
                 MemorySurvey.largeAbove(tableBytesMax, context.settings().heapBytesMax()));
-        peers = new PeerRooms(loop, shards, calls, siblings, lowBytes);
+        peers = new PeerRooms(loop, shards, calls, directory, siblings, lowBytes);
+        holds = new BlockHolds(
+                loop, calls, directory, siblings, () -> survey.ofSmall().forBlocks() - grownSinceSurvey());
         calls.serve(Method.ASK_ROOM, (_, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();
@@ -127,11 +131,20 @@ public final class Capacity {
         return Math.min(room(shard, tenant, List.of()).forBlocks(), peers.leastForBlocks(membersOf(shard)));
     }
 
+    BlockHolds holds() {
+        return holds;
+    }
+
     public NodeMemory memory() {
         MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
         return new NodeMemory(
                 new Footprint(used.allBytes(), used.heapBytes()),
                 context.settings().heapBytesMax());
+    }
+
+    /** A fifth of the memory is left for the heap, buffers and writes under way. */
+    static long tableBytesMax(long memoryBytes) {
+        return memoryBytes / 5 * 4;
     }
 
     public long tableBytesMax() {
@@ -164,6 +177,20 @@ public final class Capacity {
         }
     }
 
+    /** For links, which a shard refuses while one of its replicas could not otherwise catch up. */
+    public void requireReplicasInReach(int shard) {
+        if (outrunsReplica(shard)) {
+            throw new ServiceException(
+                    Failure.OVERLOADED,
+                    "a shard of this tenant takes fewer links until one of its replicas has caught up");
+        }
+    }
+
+    public boolean outrunsReplica(int shard) {
+        Group group = replicas.group(shard);
+        return group != null && group.outrunsReplica();
+    }
+
     public static ServiceException outOfRoom() {
         return new ServiceException(
                 Failure.OVERLOADED,
@@ -192,7 +219,7 @@ public final class Capacity {
         return peers.hasShortages() ? peers.shortagesOf(membersOf(shard)) : List.of();
     }
 
-    private List<String> membersOf(int shard) {
+    List<String> membersOf(int shard) {
         Group group = replicas.group(shard);
         return group == null ? List.of() : group.members();
     }

@@ -6,6 +6,7 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -78,6 +79,10 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge, long beyondHeap) 
         }
         ceilings.keySet().retainAll(large.keySet());
         return new MemorySurvey(ofSmall, large, free - least);
+    }
+
+    static MemorySurvey ofEmptyNode(long bytesMax) {
+        return take(new Int2ObjectOpenHashMap<>(), new Use(0, 0), bytesMax, bytesMax, new Int2LongOpenHashMap());
     }
 
     /** The tables count their own large records. What else tenants hold is on the heap too. */

@@ -4,6 +4,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.cluster.shard.Siblings.Missed;
+import io.idgraph.control.api.Directory;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
@@ -33,9 +34,11 @@ final class PeerRooms {
     private final Loop loop;
     private final Shards shards;
     private final Calls calls;
+    private final Directory directory;
     private final Siblings siblings;
     private final long lowBytes;
     private final Map<String, Report> reports = new HashMap<>();
+    private final Map<String, Long> roomsForBlocks = new HashMap<>();
     private final Map<String, Shortage> shortages = new HashMap<>();
     private Int2ObjectMap<MemorySurvey.Use> largeTenants = Int2ObjectMaps.emptyMap();
     private Set<String> told = Set.of();
@@ -47,7 +50,8 @@ final class PeerRooms {
 
     record Shortage(String node, MemorySurvey survey, boolean ofDisk) {}
 
-    PeerRooms(Loop loop, Shards shards, Calls calls, Siblings siblings, long lowBytes) {
+    PeerRooms(Loop loop, Shards shards, Calls calls, Directory directory, Siblings siblings, long lowBytes) {
+        this.directory = directory;
         this.siblings = siblings;
         this.loop = loop;
         this.shards = shards;
@@ -80,7 +84,18 @@ final class PeerRooms {
     /** Takes note of what the shards have gained or lost since the reports. */
     void update(Int2ObjectMap<MemorySurvey.Use> largeHere) {
         largeTenants = largeHere;
+        shards.all().forEach(shard -> shard.group().voters().forEach(this::presumeIfUnheard));
         reports.forEach(this::judge);
+    }
+
+    /** A node that has been away since before this one started must hold at least the shards that the two share. */
+    private void presumeIfUnheard(String node) {
+        long memoryBytes =
+                reports.containsKey(node) || node.equals(calls.localNode()) ? 0 : directory.memoryBytesOf(node);
+        if (memoryBytes > 0) {
+            MemorySurvey empty = MemorySurvey.ofEmptyNode(Capacity.tableBytesMax(memoryBytes));
+            reports.put(node, new Report(empty, false, 0, new Int2LongOpenHashMap(), loop.millis()));
+        }
     }
 
     void report(MemorySurvey survey, boolean shortOfDisk) {
@@ -136,6 +151,7 @@ final class PeerRooms {
         MemorySurvey survey = isSilent
                 ? report.survey.afterGrowth(all.bytes(), unseen(all, report)).sharedAmong(largeTenants)
                 : report.survey.afterGrowth(Math.max(0, all.bytes()), 0);
+        roomsForBlocks.put(node, survey.ofSmall().forBlocks());
         boolean shortOfDisk = report.shortOfDisk && !isSilent;
         boolean hasLeft = isSilent && shared == 0;
         if (!hasLeft && (survey.leastForLinks() < lowBytes || shortOfDisk)) {
@@ -148,9 +164,7 @@ final class PeerRooms {
     /** Even a node that is not short may lack the room for a block. */
     long leastForBlocks(List<String> nodes) {
         return nodes.stream()
-                .map(reports::get)
-                .filter(Objects::nonNull)
-                .mapToLong(report -> report.survey.ofSmall().forBlocks())
+                .mapToLong(node -> roomsForBlocks.getOrDefault(node, Long.MAX_VALUE))
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 

@@ -182,9 +182,6 @@ public final class WriteQueue {
 
     /** The bytes of all tenants' unfinished writes on a node. */
     public static final class NodeBudget {
-        /** What {@link BlockScales} have promised to unfinished writes. */
-        long blockBytes;
-
         private long used;
         private long weight;
 

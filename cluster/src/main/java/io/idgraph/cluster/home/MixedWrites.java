@@ -73,11 +73,13 @@ final class MixedWrites {
             WriteQueue.NodeBudget budget = sequencers.budget();
             IntFunction<@Nullable Sequencer> sequencerOf = sequencers.of(shard);
             boolean hasQuotas = context.directory().hasWriteQuota();
+            boolean takesLinks = !context.capacity().outrunsReplica(shard.id());
             long leastRoom = context.capacity().leastRoom(shard.id());
             for (int part = 0; part < call.parts(); part++) {
                 Sequencer sequencer = call.isQueued(part) ? null : sequencerOf.apply(call.tenant(part));
                 long needed = budget.weight() + weight + 2 * PART_WEIGHT_MAX;
                 if (sequencer != null
+                        && takesLinks
                         && weights[part] <= PART_WEIGHT_MAX
                         && (leastRoom > needed || context.capacity().room(shard.id(), call.tenant(part), true) > needed)
                         && (!hasQuotas

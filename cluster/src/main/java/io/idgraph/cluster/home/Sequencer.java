@@ -102,6 +102,9 @@ public final class Sequencer {
 
     private void requireRoomFor(EventBatch batch, long weight, long growth) {
         context.capacity().requireDiskFor(shard.id());
+        if (batch.hasLinks()) {
+            context.capacity().requireReplicasInReach(shard.id());
+        }
         long room = Math.min(
                 context.capacity().room(shard.id(), tenant.ref().id(), batch.hasLinks()),
                 sender.rooms().least(tenant.ownership().require()).of(batch.hasLinks()));
@@ -142,7 +145,7 @@ public final class Sequencer {
         if (write.blockedIdentifiers() == 0) {
             enqueue(write);
         } else {
-            Futures.whenDone(admitBlocks(write).thenRun(() -> enqueue(write)), (_, refusal) -> {
+            Futures.whenDone(admitBlocks(write, this::lookUp).thenRun(() -> enqueue(write)), (_, refusal) -> {
                 if (refusal != null) {
                     write.result().completeExceptionally(refusal);
                 }
@@ -158,9 +161,18 @@ public final class Sequencer {
         advance();
     }
 
-    private CompletableFuture<Void> admitBlocks(Write write) {
+    CompletableFuture<Void> admitBlocks(Write write, Function<List<Identifier>, CompletableFuture<Resolution>> lookUp) {
         HomeReplica home = tenant.ownership().require();
-        return new BlockScales(context.loop(), home, write, budget, () -> roomForBlocks(home), this::lookUp).admit();
+        return new BlockScales(
+                        context.loop(),
+                        context.capacity(),
+                        shard.id(),
+                        home,
+                        write,
+                        budget,
+                        () -> roomForBlocks(home),
+                        lookUp)
+                .admit();
     }
 
     CompletableFuture<Resolution> lookUp(List<Identifier> identifiers) {
@@ -190,7 +202,7 @@ public final class Sequencer {
         return write;
     }
 
-    private Write unrequested(HomeReplica home, EventBatch events) {
+    Write unrequested(HomeReplica home, EventBatch events) {
         return new Write(
                 events,
                 new RequestPart(null, 0, events.count()),

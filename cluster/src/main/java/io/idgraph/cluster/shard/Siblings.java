@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What the loops of one node know of each other: they share its memory, and read each other's replicas. Any thread may call it. */
 public final class Siblings {
     private final SparePages pages = new SparePages();
     private final Map<Integer, List<Shards>> holdersByShard = new ConcurrentHashMap<>();
+    private final AtomicLong blockBytes = new AtomicLong();
     private final Map<String, Footprint> held = new HashMap<>();
     private final Map<String, Integer> replicas = new HashMap<>();
     private final Map<String, Map<List<String>, Missed>> missedByNode = new HashMap<>();
@@ -26,6 +28,11 @@ public final class Siblings {
 
     public SparePages pages() {
         return pages;
+    }
+
+    /** The memory that is promised to blocks under way. */
+    public AtomicLong blockBytes() {
+        return blockBytes;
     }
 
     /** Notes what this loop's tenants hold, and gives the total of all loops. */

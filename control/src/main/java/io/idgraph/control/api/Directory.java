@@ -40,6 +40,9 @@ public interface Directory {
     /** How many loops the cluster's nodes have in all. */
     int loopCount();
 
+    /** What the node of this loop may use, or 0 if that is unknown. */
+    long memoryBytesOf(String loop);
+
     /** When the control group last lost changes, and so perhaps tenants: in seconds since 2025, or 0. */
     int lossSeconds();
 

@@ -10,6 +10,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
+import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
@@ -123,6 +124,12 @@ public final class LocalDirectory implements Directory {
     @Override
     public int loopCount() {
         return copy.catalog().activeNodeCount();
+    }
+
+    @Override
+    public long memoryBytesOf(String node) {
+        NodeEntry entry = copy.catalog().node(node);
+        return entry == null ? 0 : entry.info().memoryBytes();
     }
 
     @Override
