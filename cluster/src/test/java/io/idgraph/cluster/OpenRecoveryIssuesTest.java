@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Op;
 import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,12 +29,22 @@ class OpenRecoveryIssuesTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only the clocks order two restores of one backup", withExceptions = AssertionError.class)
     void positionsRiseThoughTheClocksAreSetBackBetweenTwoRestores() {
+        assertPositionsRiseAfter(Machine::kill);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the clocks order two restores of one backup", withExceptions = AssertionError.class)
+    void andThoughEveryMachineRebootsToo() {
+        assertPositionsRiseAfter(Machine::losePower);
+    }
+
+    private void assertPositionsRiseAfter(Consumer<Machine> stop) {
         restore(backup);
         long first = write(tenant, "cookie:first");
         cluster.nodeMachines()
-                .forEach(machine -> machine.jumpWallClock(-Duration.ofDays(1).toMillis()));
+                .forEach(stop.andThen(
+                        machine -> machine.jumpWallClock(-Duration.ofDays(1).toMillis())));
 
         restore(backup);
 

@@ -94,7 +94,7 @@ class RestoredEraTest extends LossFixture {
         long jump = wallMillis - wallMillis();
         for (int i = 0; i < backup.size(); i++) {
             Machine machine = cluster.nodeMachines().get(i);
-            machine.kill();
+            machine.losePower();
             machine.jumpWallClock(jump);
             machine.drive().restore(backup.get(i), false);
             mark(machine.name(), true);

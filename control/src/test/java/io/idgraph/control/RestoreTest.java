@@ -257,6 +257,7 @@ class RestoreTest {
         assertRestored(FOUNDERS);
         long first = era();
         restore.run();
+        FOUNDERS.forEach(node -> world.machine(node).losePower());
         FOUNDERS.forEach(node -> world.machine(node).jumpWallClock(-HOUR_MILLIS));
 
         FOUNDERS.forEach(node ->
@@ -356,6 +357,43 @@ class RestoreTest {
         giveUp("n1", "n0");
 
         assertRestored(others);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "20000, 1", "20000, 2"})
+    void aNodeThatMissedThePlanGathersWithTheOthersWhenAllAreMarkedAgain(long othersRunMillis, int marks) {
+        found(1, FOUNDERS);
+        cluster.markAndStart(FOUNDERS, "word");
+        assertThat(world.runUntil(() -> !cluster.control("n0").identity().isSealed(), 10_000))
+                .isTrue();
+        assertThat(cluster.control("n2").identity().isSealed()).isTrue();
+        world.machine("n2").kill();
+        world.runFor(othersRunMillis);
+
+        for (int i = 0; i < marks; i++) {
+            cluster.markAndStart(FOUNDERS, "again");
+            world.runFor(1_000);
+        }
+
+        assertRestored(FOUNDERS);
+    }
+
+    @Test
+    void oneThatThePlanLeftOutDoesNot() {
+        List<String> nodes = NODES.subList(0, 4);
+        found(1, nodes);
+        world.machine("n3").kill();
+        cluster.markAndStart(FOUNDERS, "word");
+        giveUp("n0", "n3");
+        assertRestored(FOUNDERS);
+        cluster.markAndStart(List.of("n3"), "word");
+        world.runFor(5_000);
+
+        cluster.markAndStart(nodes, "word");
+        world.runFor(30_000);
+
+        assertThat(cluster.objection("n0", "n3").reason()).contains("not marked for the same restore");
+        assertThat(cluster.control("n3").identity().isSealed()).isTrue();
     }
 
     @Test

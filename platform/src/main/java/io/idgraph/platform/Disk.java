@@ -70,6 +70,12 @@ public interface Disk {
     /** All zeros if there is none. */
     byte[] lastNote();
 
+    /** Keeps the era of a restore in the same way. */
+    void noteEra(int era);
+
+    /** 0 if there is none. */
+    int lastEra();
+
     /** Calls of a disk. */
     interface Blocking<T> {
         T call() throws IOException;

@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param seal that of its last restore, also once that is over, so that nodes which have yet to hear the plan let it in
  */
 record Greeting(
-        ClusterId cluster, @Nullable Seal seal, boolean isSealed, long directoryVersion, int level, Levels levels) {
+        ClusterId cluster,
+        @Nullable Seal seal,
+        boolean isSealed,
+        long directoryVersion,
+        int level,
+        Levels levels,
+        List<Seal> earlier) {
     static Greeting of(ClusterFile file, long directoryVersion, Levels levels) {
         Seal seal = file.seal();
         return new Greeting(
@@ -21,24 +27,31 @@ record Greeting(
                 file.isSealed(),
                 directoryVersion,
                 file.level(),
-                levels);
+                levels,
+                file.earlier().stream().map(EarlierSeal::seal).toList());
     }
 
     /** A later release may append to it, and must change nothing else. */
     static Greeting read(ByteReader in) {
         return new Greeting(
-                ClusterId.read(in), in.optional(Seal::read), in.bool(), in.varint(), in.smallVarint(), Levels.read(in));
+                ClusterId.read(in),
+                in.optional(Seal::read),
+                in.bool(),
+                in.varint(),
+                in.smallVarint(),
+                Levels.read(in),
+                in.hasMore() ? in.list(Seal::read) : List.of());
     }
 
     byte[] toBytes() {
-        return new ByteWriter()
+        ByteWriter out = new ByteWriter()
                 .add(cluster::writeTo)
                 .optional(seal, Seal::writeTo)
                 .bool(isSealed)
                 .varint(directoryVersion)
                 .varint(level)
-                .add(levels::writeTo)
-                .toBytes();
+                .add(levels::writeTo);
+        return (earlier.isEmpty() ? out : out.list(earlier, Seal::writeTo)).toBytes();
     }
 
     /** A node that has no directory yet knows only the level that its release would begin at. */

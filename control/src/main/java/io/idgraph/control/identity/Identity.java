@@ -66,9 +66,12 @@ public final class Identity implements ClusterLevel {
         wanted = new ClusterFile(
                 node,
                 cluster,
-                seal != null && seal.number() == Seal.UNDRAWN ? seal.numbered(draw()) : seal,
+                seal != null && seal.number() == Seal.UNDRAWN
+                        ? seal.begun(draw(), platform.disk().lastEra())
+                        : seal,
                 found.plan(),
-                levelOf(found, levels));
+                levelOf(found, levels),
+                found.earlier());
         // Peers will remember what was drawn, so they hear of it only once it is saved.
         if (wanted.equals(saved) || Greeting.of(wanted, 0, levels).isEmpty()) {
             present = wanted;
@@ -92,7 +95,7 @@ public final class Identity implements ClusterLevel {
             return CompletableFuture.failedFuture(e);
         }
         if (mark != null) {
-            return file.sealedBy(new Seal(mark, file.cluster(), Seal.UNDRAWN, false, List.of(), loops))
+            return file.markedBy(new Seal(mark, file.cluster(), Seal.UNDRAWN, false, List.of(), loops))
                     .save(disk);
         }
         return file.isSealed() ? file.sealedBy(null).save(disk) : CompletableFuture.completedFuture(null);
@@ -182,7 +185,8 @@ public final class Identity implements ClusterLevel {
 
     /** The node takes the plan's ID once that is saved. */
     public void follow(RestorePlan plan) {
-        wanted = new ClusterFile(wanted.node(), plan.cluster(), wanted.seal(), plan, current());
+        platform.disk().noteEra(Math.max(plan.era(), platform.disk().lastEra()));
+        wanted = new ClusterFile(wanted.node(), plan.cluster(), wanted.seal(), plan, current(), wanted.earlier());
         save();
     }
 
@@ -209,7 +213,7 @@ public final class Identity implements ClusterLevel {
             Seal seal =
                     theirs.isSealed() ? Objects.requireNonNull(theirs.seal()).forStandIn(draw()) : null;
             become(new ClusterFile(
-                    wanted.node(), theirs.cluster(), seal, null, Math.max(current(), theirs.provenLevel())));
+                    wanted.node(), theirs.cluster(), seal, null, Math.max(current(), theirs.provenLevel()), List.of()));
             platform.network().disconnectAll();
         }
     }

@@ -90,7 +90,7 @@ public final class IdentityScreen implements PeerScreen {
     }
 
     private @Nullable Objection objectionInRestore(String peer, Greeting own, Greeting theirs) {
-        if (!own.sharesRestoreWith(theirs)) {
+        if (!own.sharesRestoreWith(theirs) && !areMarkedAgain(peer, own, theirs)) {
             return new Objection(
                     Identity.OTHER_CLUSTER,
                     "is not marked for the same restore (its cluster is %s, and this node's is %s). Run idgraph mark-restored with one token on every node of the restore, and stop the others"
@@ -103,6 +103,14 @@ public final class IdentityScreen implements PeerScreen {
                         Identity.OTHER_CLUSTER,
                         "is marked for a restore that has gone on without it, and may hold data that the restore lacks. To include it, put all the directories back and restore again. "
                                 + "Otherwise stop it, or start it on an empty directory, without init");
+    }
+
+    private boolean areMarkedAgain(String peer, Greeting own, Greeting theirs) {
+        return own.seal() != null
+                && theirs.seal() != null
+                && own.seal().mark().token().equals(theirs.seal().mark().token())
+                && Objects.requireNonNull(identity.file()).earlier().stream()
+                        .anyMatch(ours -> theirs.earlier().stream().anyMatch(seal -> ours.wentWith(peer, seal)));
     }
 
     private @Nullable Objection objectionToMember(Greeting own, Greeting theirs) {

@@ -43,4 +43,9 @@ public record RestoreMark(String token, boolean keepsKeys, long afterPosition) {
     long afterEra() {
         return afterPosition >>> POSITION_BITS_IN_ERA;
     }
+
+    RestoreMark after(int era) {
+        return new RestoreMark(
+                token, keepsKeys, Math.clamp((long) era << POSITION_BITS_IN_ERA, afterPosition, POSITION_MAX));
+    }
 }

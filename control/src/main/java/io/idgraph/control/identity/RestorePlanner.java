@@ -58,7 +58,7 @@ public final class RestorePlanner {
                 groups);
     }
 
-    /** Only the clocks keep apart two restores of one backup, unless the operator gives a position. */
+    /** Only the clocks keep apart two restores of one backup, unless the operator gives a position or a machine remembers one. */
     private int era(RandomGenerator random) {
         long after = reports.values().stream()
                 .mapToLong(report -> report.seal().mark().afterEra())

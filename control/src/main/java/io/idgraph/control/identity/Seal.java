@@ -41,8 +41,9 @@ public record Seal(RestoreMark mark, ClusterId source, long number, boolean isSt
                 && (!source.isKnown() || !other.source.isKnown() || source.agreesWith(other.source));
     }
 
-    Seal numbered(long drawn) {
-        return new Seal(mark, source, drawn, isStandIn, gone, loops);
+    /** @param era that of the last restore which this machine remembers */
+    Seal begun(long drawn, int era) {
+        return new Seal(mark.after(era), source, drawn, isStandIn, gone, loops);
     }
 
     Seal withGone(List<String> nodes) {

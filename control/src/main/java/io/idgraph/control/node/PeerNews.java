@@ -27,6 +27,7 @@ public final class PeerNews {
     private final Set<String> answered = new HashSet<>();
     private final CompletableFuture<Void> askedAround = new CompletableFuture<>();
     private final CompletableFuture<Void> informed = new CompletableFuture<>();
+    private boolean isStarted;
     private boolean fetching;
     private boolean leaderAnswered;
     private int ticks;
@@ -38,6 +39,7 @@ public final class PeerNews {
     }
 
     public void start() {
+        isStarted = true;
         if (!informed.isDone()) {
             peersToAsk().forEach(this::ask);
             settle();
@@ -91,7 +93,8 @@ public final class PeerNews {
     }
 
     private void ask(String peer) {
-        if (!answered.contains(peer) && asking.add(peer)) {
+        // Before the start a restore is gathering, and the peers' copies are as old as this one.
+        if (isStarted && !answered.contains(peer) && asking.add(peer)) {
             Futures.whenDone(link.fetch(peer), (_, thrown) -> {
                 asking.remove(peer);
                 if (thrown == null) {

@@ -13,6 +13,7 @@ import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.platform.Loop;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final FileChannel directoryChannel;
     private final DiskThreads threads;
     private final MemoryNote note;
+    private final Path noteDirectory;
+    private @Nullable MemoryNote eraNote;
 
     /** Asked for once, since that reads the table of mounts. */
     private volatile long blockBytes;
@@ -56,6 +60,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.lock = new DirectoryLock(directory);
         this.directoryChannel = FileChannel.open(directory, READ);
         this.threads = new DiskThreads(loop);
+        this.noteDirectory = noteDirectory;
         this.note = new MemoryNote(noteDirectory, directory);
     }
 
@@ -171,6 +176,16 @@ public final class FileDisk implements Disk, AutoCloseable {
         return note.read();
     }
 
+    @Override
+    public void noteEra(int era) {
+        eraNote().write(ByteBuffer.allocate(NOTE_BYTES).putInt(era).array());
+    }
+
+    @Override
+    public int lastEra() {
+        return ByteBuffer.wrap(eraNote().read()).getInt();
+    }
+
     /** How many syncs have been started. Call on the loop. */
     public long syncs() {
         return threads.runs();
@@ -183,7 +198,17 @@ public final class FileDisk implements Disk, AutoCloseable {
                 note;
                 directoryChannel) {
             threads.close();
+            if (eraNote != null) {
+                eraNote.close();
+            }
         }
+    }
+
+    private MemoryNote eraNote() {
+        if (eraNote == null) {
+            eraNote = new MemoryNote(noteDirectory, directory, ".era");
+        }
+        return eraNote;
     }
 
     /** A file's blocks are freed by its last close, which can take seconds, so a handle is kept to close elsewhere. */

@@ -30,13 +30,19 @@ final class MemoryNote implements AutoCloseable {
 
     /** Having no note is safe, so a machine without shared memory only gets a line in the log. */
     MemoryNote(Path sharedMemory, Path dataDirectory) {
+        this(sharedMemory, dataDirectory, "");
+    }
+
+    /** @param suffix not empty for a second note. Reading the others would then free the lock on the first */
+    MemoryNote(Path sharedMemory, Path dataDirectory, String suffix) {
         try {
             Path notes = ownDirectory(sharedMemory);
-            deleteOrphans(notes);
+            if (suffix.isEmpty()) {
+                deleteOrphans(notes);
+            }
             Path path = dataDirectory.toRealPath();
             byte[] whereabouts = Whereabouts.of(path);
-            file = notes.resolve(
-                    UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)).toString());
+            file = notes.resolve(UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)) + suffix);
             channel = OwnerOnly.open(file, CREATE, WRITE);
             channel.write(ByteBuffer.wrap(whereabouts), Disk.NOTE_BYTES);
             channel.truncate(Disk.NOTE_BYTES + whereabouts.length);

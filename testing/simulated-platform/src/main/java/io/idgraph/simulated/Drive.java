@@ -36,6 +36,8 @@ public final class Drive {
     /** Kept in the machine's memory, so only a power loss touches it. */
     byte[] note = new byte[Disk.NOTE_BYTES];
 
+    int era;
+
     long changesOnLoop;
     long bytesReadOnLoop;
 
@@ -272,6 +274,7 @@ public final class Drive {
     }
 
     void losePower() {
+        era = 0;
         note = new byte[Disk.NOTE_BYTES];
         replaceFiles(world.pick(directoryHistory));
         files.values().forEach(Inode::losePower);

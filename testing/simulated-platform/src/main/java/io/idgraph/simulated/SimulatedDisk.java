@@ -128,6 +128,18 @@ final class SimulatedDisk implements Disk {
         return drive.note;
     }
 
+    @Override
+    public void noteEra(int era) {
+        if (!loop.isStopped()) {
+            drive.era = era;
+        }
+    }
+
+    @Override
+    public int lastEra() {
+        return drive.era;
+    }
+
     private <T> T callOffLoop(Blocking<T> calls) throws IOException {
         isOffLoop = true;
         try {
