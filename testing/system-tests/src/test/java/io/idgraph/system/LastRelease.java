@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 final class LastRelease {
     private static final String COMMIT = "99909a71";
     private static final Path CHECKOUT = Path.of("target", "release-" + COMMIT).toAbsolutePath();
-    private static final Path LOG = CHECKOUT.resolveSibling("release.log");
 
     private LastRelease() {}
 
@@ -22,10 +21,13 @@ final class LastRelease {
         Path jars = CHECKOUT.resolve("target/builds/current/lib");
         if (!Files.exists(jars)) {
             Files.createDirectories(CHECKOUT);
-            assumeTrue(succeeds("git cat-file -e " + COMMIT), "this copy of the source has no history");
-            assertThat(succeeds("git -C \"$(git rev-parse --show-toplevel)\" archive " + COMMIT
-                            + " | tar -x && ./idgraph --version"))
-                    .as("see %s", LOG)
+            Path log = newLog();
+            assumeTrue(succeeds("git cat-file -e " + COMMIT, log), "this copy of the source has no history");
+            assertThat(succeeds(
+                            "git -C \"$(git rev-parse --show-toplevel)\" archive " + COMMIT
+                                    + " | tar -x && ./idgraph --version",
+                            log))
+                    .as("see %s", log)
                     .isTrue();
         }
         return Release.of(Levels.OF_THIS_RELEASE.oldest(), jars + "/*", directory);
@@ -34,16 +36,22 @@ final class LastRelease {
     /** Only its own checker knows its rules, which hold until an upgrade is finalized. */
     static void check(LocalCluster cluster, int events) throws IOException, InterruptedException {
         String urls = cluster.urls().stream().map(Object::toString).collect(Collectors.joining(","));
-        boolean passed = succeeds("./idgraph check --url %s --key=%s --clients 2 --events %d"
-                .formatted(urls, cluster.adminKey(), events));
-        assertThat(passed).as(Files.readString(LOG)).isTrue();
+        Path log = newLog();
+        boolean passed = succeeds(
+                "./idgraph check --url %s --key=%s --clients 2 --events %d".formatted(urls, cluster.adminKey(), events),
+                log);
+        assertThat(passed).as(Files.readString(log)).isTrue();
     }
 
-    private static boolean succeeds(String script) throws IOException, InterruptedException {
+    private static Path newLog() throws IOException {
+        return Files.createTempFile(CHECKOUT.getParent(), "release", ".log");
+    }
+
+    private static boolean succeeds(String script, Path log) throws IOException, InterruptedException {
         Process shell = new ProcessBuilder("bash", "-c", script)
                 .directory(CHECKOUT.toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(LOG.toFile())
+                .redirectOutput(log.toFile())
                 .start();
         return shell.waitFor() == 0;
     }

@@ -2,6 +2,7 @@ package io.idgraph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.client.ClusterInfo;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -96,10 +98,10 @@ class RollingUpgradeTest {
         client.tenant("archived").put(Map.of("partitions", 2));
 
         underApplications(() -> {
-            goForwardBackAndForward(() -> {
+            underLastReleasesChecker(() -> goForwardBackAndForward(() -> {
                 LastRelease.check(cluster, 20_000);
                 changeAndRestore(archive);
-            });
+            }));
             finalizeUpgrade();
             underChecker(this::tryToGoBack);
         });
@@ -163,6 +165,23 @@ class RollingUpgradeTest {
                     .allSatisfy((_, verdict) ->
                             assertThat(verdict.passed()).as("%s", verdict).isTrue());
         }
+    }
+
+    /** Its runs follow each other, so that the restarts fall into them. */
+    private void underLastReleasesChecker(Executable steps) throws Throwable {
+        var areDone = new AtomicBoolean();
+        var checks = new Workers();
+        checks.start(() -> {
+            while (!areDone.get()) {
+                assertDoesNotThrow(() -> LastRelease.check(cluster, 100_000));
+            }
+        });
+        try {
+            steps.execute();
+        } finally {
+            areDone.set(true);
+        }
+        checks.join();
     }
 
     private void goForwardBackAndForward(Executable atEachStage) throws Throwable {
