@@ -105,8 +105,7 @@ class WriteCallTest {
         });
         sendTenAMillisecondFor(1_000);
         // There are 200 beats and 10 or 11 collectors' ticks. A call that comes in the very millisecond of a tick gets
-        // a
-        // second entry.
+        // a second entry.
         assertThat(appends.stream().mapToInt(entries -> entries).sum()).isBetween(10, 2 * 11);
 
         cluster.world.runFor(5_000);
