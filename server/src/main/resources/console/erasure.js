@@ -19,8 +19,7 @@ export class Erasure {
   /** @param {Event} event @returns {Promise<Result>} */
   async send(event) {
     const [identifier = ""] = event.identifiers;
-    this.#heldEnds ??=
-      (await this.#tenant.subject(identifier).catch(ignoreUnknown))?.held.flatMap(({ pair }) => pair) ?? [];
+    this.#heldEnds ??= await this.#heldPartnersOf(identifier);
     const [checked] = await this.#tenant.send([
       { ...event, if_profile: this.#shown.profile_id, if_version: this.#shown.version },
     ]);
@@ -32,6 +31,13 @@ export class Erasure {
       throw new ApiError("unavailable", `the erasure is saved, but what it left could not be read: ${error.message}`);
     });
     return { ...result, held_partners: [...left.keys()] };
+  }
+
+  /** @param {string} identifier */
+  async #heldPartnersOf(identifier) {
+    const ends = (await this.#tenant.subject(identifier).catch(ignoreUnknown))?.held.flatMap(({ pair }) => pair) ?? [];
+    const owners = await this.#tenant.profileIds(ends);
+    return ends.filter((end) => owners.get(end) !== this.#shown.profile_id);
   }
 
   /**
