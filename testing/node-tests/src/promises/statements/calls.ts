@@ -180,15 +180,20 @@ export const calls: Statements = {
   async "history that is no longer kept gives 410, and the newest is kept"(user) {
     let made = 0;
     const event = () => ({ ts: 1, identifiers: [`login:${String(made++).padEnd(200, "x")}`] });
-    // Changes get 64 bytes for each event kept, and one of these takes under 256.
-    for (const [feed, kept] of Object.entries({ "/log": EVENTS_KEPT, "/changes": (EVENTS_KEPT * 64) / 256 })) {
-      await eventually(`${feed} to expire`, async () => {
-        await user.call("/events", { body: times(5000, event) });
-        return (await user.call(`${feed}?limit=1`)).status === 410;
-      });
-      await user.fails(410, feed);
-      await user.ok(`${feed}?after=${(await user.info()).position - kept}&limit=1`);
-    }
+    await eventually("the log to expire", async () => {
+      await user.call("/events", { body: times(5000, event) });
+      return (await user.call("/log?limit=1")).status === 410;
+    });
+    await user.fails(410, "/log");
+    await user.ok(`/log?after=${(await user.info()).position - EVENTS_KEPT}&limit=1`);
+
+    // The changes are kept for a day however short the log is, unless a purge takes them.
+    await user.ok("/changes?limit=1");
+    await user.ok("", { method: "PUT", body: { purge_after_hours: 0 } });
+    const [erasure] = await user.post([{ op: "erase", id: "e", identifiers: [`login:${"0".padEnd(200, "x")}`] }]);
+    await eventually("the purge", async () => (await user.call("/changes?limit=1")).status === 410);
+    await user.fails(410, "/changes");
+    await user.ok(`/changes?after=${erasure?.position}&limit=1`);
   },
 
   async "each key may do what its scope allows, and no more"(user) {

@@ -228,6 +228,9 @@ public final class Tenant {
     public Revert planRevert(LogRange range) {
         JsonNode shown = call(Request.get());
         TenantInfo info = Json.read(shown, TenantInfo.class);
+        if (info.effectiveFrom() == 0) {
+            throw new IdgraphException(503, "unavailable", "a shard with the tenant's older log does not answer", null);
+        }
         return Revert.plan(
                 range,
                 this::effectiveLog,

@@ -11,7 +11,7 @@ import java.util.Map;
  * @param horizons by type, the time in epoch milliseconds below which links leave that type out
  * @param purgedTo the values of every erasure up to this position have left all replicas' files
  * @param archivePurgedTo the same for the archive
- * @param logFrom the first position from which the log is kept whole
+ * @param logFrom the first position from which the log is kept whole, or 0 if that is not known now
  * @param effectiveFrom the same for the effective log
  * @param changesFrom the same for the changes
  */

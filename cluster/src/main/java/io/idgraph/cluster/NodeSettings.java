@@ -36,6 +36,11 @@ public record NodeSettings(
         return new NodeSettings(replication, control, shards.withCopiedProfileSizeMax(members), beat);
     }
 
+    /** The changes and the effective log keep their hours. */
+    public NodeSettings withLogOf(long events) {
+        return new NodeSettings(replication, control, shards.withHistory(events, shards.coldHours()), beat);
+    }
+
     public NodeSettings withEventsKept(long events) {
         return new NodeSettings(replication, control, shards.withEventsKept(events), beat);
     }

@@ -22,6 +22,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,53 @@ class ColdHistoryTest {
         cluster.world.machine(leader).drive().corrupt(coldFiles(leader).getFirst(), 5_000);
 
         assertKeptWholeAfter(shop, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void soIsAFileThatWasLostWhileTheBlocksHadItsRecords(int fromLast) {
+        write(shop, 40);
+        for (String node : List.of("n0", "n1", "n2")) {
+            cluster.world.machine(node).kill();
+            List<String> files = coldFiles(node).stream()
+                    .filter(name -> name.startsWith("cold-changes-"))
+                    .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+                    .toList();
+            cluster.world.machine(node).drive().corrupt(files.get(files.size() - fromLast), 10);
+            cluster.startStopped();
+            cluster.world.runFor(10_000);
+        }
+        write(shop, 20);
+        assertKeptWholeAfter(shop, 0);
+    }
+
+    @Test
+    @org.junitpioneer.jupiter.ExpectedToFail
+    void theyOutlastAMajorityOfFastClocks() {
+        write(shop, 40);
+        for (int days : List.of(2, -2)) {
+            Stream.of("n0", "n1")
+                    .forEach(node -> cluster.world
+                            .machine(node)
+                            .jumpWallClock(Duration.ofDays(days).toMillis()));
+            cluster.world.runFor(Duration.ofMinutes(12).toMillis());
+        }
+        assertKeptWholeAfter(shop, 0);
+    }
+
+    @Test
+    void aFormerHomeThatIsSilentIsNotSaidToHaveNothing() {
+        write(shop, 1);
+        int other = shop.home() % 3 + 1;
+        cluster.moveHome(shop, other, List.of(other));
+        cluster.world.runFor(5_000);
+        String gateway = cluster.lastingLeaderOfHome(cluster.call("n0", service -> service.tenant("shop")));
+        assertThat(cluster.call(gateway, service -> service.historyStarts(shop)).mayBeEarlier())
+                .isFalse();
+
+        cluster.world.network().setFilter(sent -> !new SentCall(sent).isRequestFor(Method.ASK_HISTORY_STARTS));
+        assertThat(cluster.call(gateway, service -> service.historyStarts(shop)).mayBeEarlier())
+                .isTrue();
     }
 
     @Test

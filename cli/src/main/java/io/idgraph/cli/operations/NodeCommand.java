@@ -94,8 +94,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--events-kept",
             paramLabel = "N",
-            description =
-                    "How many of a shard's newest events stay readable as log and changes. Default: 1000000, and changes for 24 hours.")
+            description = "How many of a shard's newest events stay readable in the log. Default: 1000000.")
     private @Nullable Long eventsKept;
 
     @Option(
@@ -213,7 +212,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeSettings paced = (trustsDisk ? defaults.withTrustedDisk() : defaults)
                 .withSyncIntervalMillis(syncIntervalMillis)
                 .withLongestBeatMillis(beatMillis);
-        NodeSettings settings = eventsKept == null ? paced : paced.withEventsKept(eventsKept);
+        NodeSettings settings = eventsKept == null ? paced : paced.withLogOf(eventsKept);
         settings = copiedProfileSizeMax == null ? settings : settings.withCopiedProfileSizeMax(copiedProfileSizeMax);
         return rebuildAfterSeconds == null
                 ? settings

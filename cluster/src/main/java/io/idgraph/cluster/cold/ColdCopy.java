@@ -58,7 +58,8 @@ final class ColdCopy {
         this.history = history;
         begunAt = loop.millis();
         gapsAtStart = gaps();
-        mayLack = !shard.histories().of(history.feed).droppedThrough().isEmpty();
+        mayLack = !history.files().isEmpty()
+                || !shard.histories().of(history.feed).droppedThrough().isEmpty();
     }
 
     boolean isFor(Shard replica) {

@@ -85,11 +85,13 @@ final class ColdHistory {
     /** Whether another replica's run has records that this one should have, and has not. */
     boolean lacks(Shard shard, Run run) {
         History hot = shard.histories().of(feed);
-        return isTrue(shard, run)
-                && !checkedRunsOf(shard, run.tenant())
-                        .covers(
-                                Math.max(run.after(), hot.barredThrough(run.tenant())),
-                                Math.min(run.through(), hot.droppedThrough().get(run.tenant())));
+        if (!isTrue(shard, run)) {
+            return false;
+        }
+        TenantRuns own = checkedRunsOf(shard, run.tenant());
+        // What lies before a run is never filed again, though the blocks may still have it.
+        long due = Math.max(hot.droppedThrough().get(run.tenant()), own.filedThrough());
+        return !own.covers(Math.max(run.after(), hot.barredThrough(run.tenant())), Math.min(run.through(), due));
     }
 
     /** As {@link History#page}, for a position from the {@link #start} on. */

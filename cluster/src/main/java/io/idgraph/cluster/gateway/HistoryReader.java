@@ -11,9 +11,10 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.result.Change;
-import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,15 +56,16 @@ record HistoryReader(HomeRouter router, GroupCalls groups) {
                                                         .bool(false),
                                                 formerDeadline)
                                         .thenApply(HistoryStarts::read)
-                                        .exceptionally(Futures.fallingBackTo(() -> nothing));
-                        starts = starts.thenCombine(
-                                ofFormer,
-                                (later, earlier) -> HistoryStarts.of(feed -> later.after(feed) > end
-                                        ? later.after(feed)
-                                        : Math.min(end, earlier.after(feed))));
+                                        .exceptionally(thrown -> new HistoryStarts(nothing.byFeed(), mayPass(thrown)));
+                        starts = starts.thenCombine(ofFormer, (later, earlier) -> later.behind(earlier, end));
                     }
                     return starts;
                 });
+    }
+
+    private static boolean mayPass(Throwable thrown) {
+        Failure failure = ServiceException.of(thrown).failure();
+        return failure == Failure.UNAVAILABLE || failure == Failure.OVERLOADED;
     }
 
     CompletableFuture<ChangeSurvey.Reply> survey(ChangeSurvey survey, long deadline) {

@@ -140,7 +140,7 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
             JsonParts.numbers(json, "horizons", info.horizons().byType());
             json.writeNumberField("purged_to", info.purgedTo());
             json.writeNumberField("archive_purged_to", info.archivePurgedTo());
-            if (starts != null) {
+            if (starts != null && !starts.mayBeEarlier()) {
                 json.writeNumberField("log_from", starts.after(HistoryRequest.Feed.LOG) + 1);
                 json.writeNumberField("effective_from", starts.after(HistoryRequest.Feed.EFFECTIVE) + 1);
                 json.writeNumberField("changes_from", starts.after(HistoryRequest.Feed.CHANGES) + 1);
