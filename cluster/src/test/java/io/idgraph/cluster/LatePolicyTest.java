@@ -6,10 +6,14 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.TimeLimit;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of policy never undoes one that was sent after it. */
 class LatePolicyTest {
@@ -38,6 +42,44 @@ class LatePolicyTest {
 
         assertThat(put("n1", sentNow(5, 0))).isNull();
         assertThat(hours()).isEqualTo(5);
+    }
+
+    @Test
+    void butOneWhoseClientHasHungUpHoweverYoung() {
+        cluster.world.runFor(2_000);
+        PolicyChange early = sentNow(5, -100);
+        assertThat(put("n0", sentNow(1, 0))).isNull();
+        var hasHungUp = new AtomicBoolean();
+        TimeLimit call = () -> hasHungUp.get() ? -1 : 7_000;
+        Futures.detach(cluster.service("n1").within(call).putTenant("shop", early));
+        hasHungUp.set(true);
+        cluster.world.runFor(2_000);
+        assertThat(hours()).isEqualTo(1);
+    }
+
+    @Test
+    void oneThatWaitedBehindACutUndoesNoDeletion() {
+        cluster.world.runFor(2_000);
+        cluster.world.network().isolate(List.of("n2"));
+        cluster.world.runFor(3_000);
+        Futures.detach(cluster.service("n2").putTenant("shop", sentNow(5, 0)));
+        cluster.world.runFor(500);
+        Futures.detach(cluster.service("n0").deleteTenant("shop"));
+        cluster.world.runFor(500);
+        cluster.world.network().heal();
+        cluster.world.runFor(10_000);
+        assertThat(cluster.administration("n0").cachedTenant("shop")).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a deletion has no date", withExceptions = AssertionError.class)
+    void norDoesOneThatReachesItsNodeAfterTheDeletion() {
+        cluster.world.runFor(2_000);
+        PolicyChange early = sentNow(5, 0);
+        cluster.world.runFor(500);
+        cluster.call("n0", service -> service.deleteTenant("shop"));
+        cluster.world.runFor(500);
+        assertThat(put("n1", early)).isEqualTo(Failure.UNAVAILABLE);
     }
 
     private PolicyChange sentNow(int hours, long aheadMillis) {

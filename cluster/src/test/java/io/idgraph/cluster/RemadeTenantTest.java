@@ -134,6 +134,26 @@ class RemadeTenantTest {
         assertThat(cluster.failureOf("n3", service -> service.describe(old))).isEqualTo(Failure.UNAVAILABLE);
     }
 
+    @Test
+    void norDoesItListOrRevokeTheSuccessorsKeys() {
+        start(1, Levels.SECOND);
+        fixture.tenant("shop", 1);
+        cluster.world.runFor(2_000);
+        cluster.world.network().isolate(List.of("n4"));
+        cluster.world.runFor(3_000);
+        cluster.call("n0", service -> service.deleteTenant("shop"));
+        fixture.tenant("shop", 1);
+        KeyEntry key = cluster.call("n0", _ -> createKey("n0", "shop", KeyHash.of("successor's")));
+
+        var listing = cluster.administration("n4").keys("shop");
+        var revocation = cluster.administration("n4").revokeKey("shop", key.id());
+        cluster.world.network().heal();
+        cluster.world.runFor(8_000);
+        assertThat(listing).isCompletedExceptionally();
+        assertThat(revocation).isCompletedExceptionally();
+        assertThat(keysOf("shop")).containsExactly(key);
+    }
+
     static IntStream seeds() {
         return IntStream.rangeClosed(1, Integer.getInteger("seeds", 16));
     }

@@ -9,6 +9,11 @@ public interface TimeLimit {
     /** Rounded down, and negative once the time is over. Any thread. */
     long millisLeft();
 
+    /** How long ago the client sent the request, as far as is known. */
+    default long ageMillis() {
+        return 0;
+    }
+
     /** The deadline, in {@link Loop#millis}, of a step that starts now and may take this long at most. */
     default long deadline(Loop loop, long stepMillisMax) {
         return loop.millis() + Math.min(millisLeft(), stepMillisMax);

@@ -4,6 +4,7 @@ import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.TimeLimit;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,7 +18,10 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
                 .thenCompose(_ -> catalog.setting().hasArchive()
                         ? CompletableFuture.completedFuture(null)
                         : catalog.replace(
-                                        catalog.setting(), new BackupSetting(url, 0, 0), loop.millis() + COMMIT_MILLIS)
+                                        catalog.setting(),
+                                        new BackupSetting(url, 0, 0),
+                                        TimeLimit.NONE,
+                                        loop.millis() + COMMIT_MILLIS)
                                 .thenAccept(_ -> {}));
     }
 }

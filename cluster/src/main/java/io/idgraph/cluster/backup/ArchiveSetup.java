@@ -16,6 +16,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
@@ -48,7 +49,8 @@ final class ArchiveSetup {
     }
 
     /** It begins again if a call for something else came first, or the cluster could go back to a folder that it claimed earlier. */
-    CompletableFuture<BackupSetting> set(String url, OptionalLong keepMillis, boolean abandons, long deadline) {
+    CompletableFuture<BackupSetting> set(
+            String url, OptionalLong keepMillis, boolean abandons, TimeLimit call, long deadline) {
         return context.directory().refresh(deadline).thenCompose(_ -> {
             BackupSetting old = context.catalog().setting();
             long keep =
@@ -56,7 +58,7 @@ final class ArchiveSetup {
             return inTime(url, clusterAt(context.archives().open(url), old, abandons), deadline)
                     .thenCompose(cluster -> {
                         var setting = new BackupSetting(url, keep, cluster);
-                        return change(old, setting, abandons, deadline).thenCompose(isSet -> {
+                        return change(old, setting, abandons, call, deadline).thenCompose(isSet -> {
                             BackupSetting now =
                                     isSet ? setting : context.catalog().setting();
                             boolean isWanted = isSet
@@ -64,13 +66,13 @@ final class ArchiveSetup {
                                             && now.writes()
                                             && now.url().equals(url)
                                             && now.keepMillis() == keep);
-                            return isWanted ? completedFuture(now) : set(url, keepMillis, abandons, deadline);
+                            return isWanted ? completedFuture(now) : set(url, keepMillis, abandons, call, deadline);
                         });
                     });
         });
     }
 
-    CompletableFuture<Void> turnOff(boolean abandons, long deadline) {
+    CompletableFuture<Void> turnOff(boolean abandons, TimeLimit call, long deadline) {
         return context.directory()
                 .refresh(deadline)
                 .thenCompose(_ -> {
@@ -78,20 +80,21 @@ final class ArchiveSetup {
                     boolean remains = !abandons
                             && !old.equals(BackupSetting.NONE)
                             && context.directory().level() >= Levels.SECOND;
-                    return change(old, remains ? BackupSetting.LEFT : BackupSetting.NONE, abandons, deadline);
+                    return change(old, remains ? BackupSetting.LEFT : BackupSetting.NONE, abandons, call, deadline);
                 })
-                .thenCompose(isOff -> isOff ? completedFuture(null) : turnOff(abandons, deadline));
+                .thenCompose(isOff -> isOff ? completedFuture(null) : turnOff(abandons, call, deadline));
     }
 
-    private CompletableFuture<Boolean> change(BackupSetting old, BackupSetting next, boolean abandons, long deadline) {
+    private CompletableFuture<Boolean> change(
+            BackupSetting old, BackupSetting next, boolean abandons, TimeLimit call, long deadline) {
         BackupCatalog catalog = context.catalog();
         return inTime(next.url(), needsCensus(old, next), deadline)
                 .thenCompose(needsCensus -> new Leaving(context, old, next)
                         .with(
                                 abandons,
                                 () -> needsCensus
-                                        ? catalog.replaceWithCensus(old, next, deadline)
-                                        : catalog.replace(old, next, deadline)));
+                                        ? catalog.replaceWithCensus(old, next, call, deadline)
+                                        : catalog.replace(old, next, call, deadline)));
     }
 
     /** Whether the archive knows a cluster that has gone back, and is not the one that its census has read. */

@@ -37,12 +37,12 @@ final class BackupRequests implements BackupService {
     @Override
     public CompletableFuture<BackupSetting> set(
             String url, OptionalLong keepMillis, boolean abandons, TimeLimit limit) {
-        return setup.set(url, keepMillis, abandons, deadline(limit));
+        return setup.set(url, keepMillis, abandons, limit, deadline(limit));
     }
 
     @Override
     public CompletableFuture<Void> turnOff(boolean abandons, TimeLimit limit) {
-        return setup.turnOff(abandons, deadline(limit));
+        return setup.turnOff(abandons, limit, deadline(limit));
     }
 
     @Override

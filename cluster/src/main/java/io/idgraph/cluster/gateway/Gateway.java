@@ -50,6 +50,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves clients from any node by calling the shards that hold their tenant. */
@@ -77,7 +78,7 @@ public final class Gateway {
 
     private final Descriptions descriptions;
 
-    private final PolicyWriter policies;
+    private final Function<TimeLimit, PolicyWriter> policies;
     private final HistoryReader history;
     private final ChangeWatch changeWatch;
     private final ShardWatch shardWatch;
@@ -108,7 +109,7 @@ public final class Gateway {
         descriptions = new Descriptions(loop, router);
         events = new EventSender(router, descriptions, groups, requestIds);
         smallWrites = new SmallWrites(loop, beat, router, events);
-        policies = new PolicyWriter(loop, directory, router, requestIds, descriptions);
+        policies = limit -> new PolicyWriter(loop, directory, router, requestIds, descriptions, limit);
         readers = new Readers(loop, beat, calls, directory, router, questions, shards);
         history = new HistoryReader(router, groups);
         changeWatch = new ChangeWatch(loop, router);
@@ -177,17 +178,17 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
-            return policies.put(name, change, deadline());
+            return policies.apply(limit).put(name, change, deadline());
         }
 
         @Override
         public CompletableFuture<TenantInfo> changePolicy(TenantEntry tenant, PolicyChange change) {
-            return policies.change(tenant, change, deadline());
+            return policies.apply(limit).change(tenant, change, deadline());
         }
 
         @Override
         public CompletableFuture<List<String>> deleteTenant(TenantEntry tenant) {
-            return policies.delete(tenant, deadline());
+            return policies.apply(limit).delete(tenant, deadline());
         }
 
         @Override
@@ -197,7 +198,7 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types) {
-            return policies.countTypes(tenant, types, deadline());
+            return policies.apply(limit).countTypes(tenant, types, deadline());
         }
 
         @Override

@@ -15,13 +15,16 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.sweep.TypeCount;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.CallOrder;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +33,18 @@ import org.jspecify.annotations.Nullable;
  * refuses it if another has come since. Only a gateway that is still waiting then sends it again. The home also
  * refuses one that was sent before the last that it took.
  */
-record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestIds requestIds, Descriptions describer) {
+record PolicyWriter(
+        Loop loop,
+        Directory directory,
+        HomeRouter router,
+        RequestIds requestIds,
+        Descriptions describer,
+        TimeLimit call) {
 
     private static final long SPREAD_WAIT_MILLIS = 3_000;
     private static final long POSITION_WAIT_MILLIS = 2_000;
     private static final long SPREAD_POLL_MILLIS = 25;
     private static final long CONTROL_WAIT_MILLIS = 3_000;
-
-    /** No client has given up a younger change and made another, so its date is not held against it: clocks differ. */
-    private static final long FRESH_MILLIS = 250;
 
     /** What a count leaves of its call, for the change that follows it. */
     private static final long SAVING_MILLIS = 3_000;
@@ -46,7 +52,7 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
     /** Its caller may mean to make a successor, so it must not succeed on a tenant whose deletion this node has missed. */
     CompletableFuture<TenantInfo> put(String name, PolicyChange change, long deadline) {
         var isCurrent = new CompletableFuture<Boolean>();
-        return put(name, () -> findOrCreate(name, isCurrent, deadline), change, deadline)
+        return put(name, () -> findOrCreate(name, change, isCurrent, deadline), change, deadline)
                 .thenCompose(
                         info -> isCurrent.thenCompose(
                                 current -> current
@@ -56,18 +62,22 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                                                 "the policy is saved, but the control group has not confirmed that the tenant still exists")));
     }
 
-    /** A policy can be changed while the control group is silent. */
+    /** A policy can be changed while the control group is silent. A call that has waited undoes no deletion. */
     private CompletableFuture<TenantEntry> findOrCreate(
-            String name, CompletableFuture<Boolean> isCurrent, long deadline) {
+            String name, PolicyChange change, CompletableFuture<Boolean> isCurrent, long deadline) {
         CompletableFuture<TenantEntry> found = directory.ensureTenant(name, deadline);
-        if (!found.isDone()) {
+        if (found.state() != Future.State.SUCCESS) {
             isCurrent.complete(true);
             return found;
         }
         return directory
                 .refresh(Math.min(deadline, loop.millis() + CONTROL_WAIT_MILLIS))
                 .handle((_, thrown) -> isCurrent.complete(thrown == null))
-                .thenCompose(_ -> directory.ensureTenant(name, deadline));
+                .thenCompose(_ -> directory.cachedTenant(found.resultNow().id()) != null || isFresh(change)
+                        ? directory.ensureTenant(name, deadline)
+                        : ServiceException.failed(
+                                Failure.UNAVAILABLE,
+                                "the tenant " + name + " was deleted while this call may have been waiting"));
     }
 
     CompletableFuture<TenantInfo> change(TenantEntry tenant, PolicyChange change, long deadline) {
@@ -99,11 +109,7 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
         return directory
                 .refresh(deadline)
                 .thenCompose(_ -> directory.tenant(name, deadline))
-                .thenCompose(tenant -> tenant.lineage().equals(meant.lineage())
-                        ? CompletableFuture.completedFuture(tenant)
-                        : ServiceException.<TenantEntry>failed(
-                                Failure.UNAVAILABLE,
-                                "the tenant " + name + " was deleted, and another has its name now"))
+                .thenApply(tenant -> tenant.requireSameAs(meant))
                 .thenCompose(tenant -> position(tenant, Math.min(deadline, loop.millis() + POSITION_WAIT_MILLIS))
                         .thenApply(Leap::eraOf)
                         .exceptionally(Futures.fallingBackTo(
@@ -179,13 +185,15 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
     }
 
     private SetPolicy.Dating datingOf(PolicyChange change) {
-        Origin origin = change.origin();
-        if (origin == null || directory.level() < Levels.SECOND) {
+        if (change.origin() == null || directory.level() < Levels.SECOND) {
             return SetPolicy.Dating.NONE;
         }
-        return directory.roughMillis() - origin.receivedAt() < FRESH_MILLIS
-                ? SetPolicy.Dating.FRESH
-                : SetPolicy.Dating.LATE;
+        return isFresh(change) ? SetPolicy.Dating.FRESH : SetPolicy.Dating.LATE;
+    }
+
+    private boolean isFresh(PolicyChange change) {
+        Origin origin = change.origin();
+        return CallOrder.isFresh(origin == null ? 0 : directory.roughMillis() - origin.receivedAt(), call);
     }
 
     /** The home's shard knows only of its own losses, and nothing of deleted tenants that had the name. */

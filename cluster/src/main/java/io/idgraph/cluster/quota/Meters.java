@@ -86,15 +86,13 @@ public final class Meters implements Metering {
 
     @Override
     public CompletableFuture<Quota> setQuota(TenantEntry tenant, Quota change, TimeLimit limit) {
-        return directory
-                .setQuota(tenant.id(), change, loop.millis() + limit.millisLeft())
-                .thenApply(_ -> {
-                    TenantEntry changed = directory.cachedTenant(tenant.id());
-                    if (changed == null) {
-                        throw new ServiceException(Failure.UNAVAILABLE, "the tenant has just been deleted or replaced");
-                    }
-                    return changed.quota();
-                });
+        return directory.setQuota(tenant.id(), change, limit).thenApply(_ -> {
+            TenantEntry changed = directory.cachedTenant(tenant.id());
+            if (changed == null) {
+                throw new ServiceException(Failure.UNAVAILABLE, "the tenant has just been deleted or replaced");
+            }
+            return changed.quota();
+        });
     }
 
     @Override

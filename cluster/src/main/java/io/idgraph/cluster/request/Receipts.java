@@ -1,6 +1,7 @@
 package io.idgraph.cluster.request;
 
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.rpc.CallOrder;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class Receipts {
     /** No position is this high. It is written only from the second level. */
     private static final long HAS_POLICY_DATE = Long.MAX_VALUE;
-
-    /** No call lasts this long, so a greater difference is that of a clock which has jumped. */
-    private static final long OVERTAKING_MILLIS_MAX = 15_000;
 
     private final RequestLedger<Outcomes> ledger;
     private long policyPosition;
@@ -77,7 +75,7 @@ public final class Receipts {
 
     /** Throws if the change is late, and the last one was sent after it. */
     public void datePolicy(long sentAt, boolean isLate) {
-        if (isLate && sentAt < policySentAt && policySentAt - sentAt < OVERTAKING_MILLIS_MAX) {
+        if (isLate && CallOrder.isOvertaken(sentAt, policySentAt)) {
             throw new ServiceException(Failure.UNAVAILABLE, "a change of policy that was sent later has come first");
         }
         policySentAt = sentAt;

@@ -1,5 +1,6 @@
 package io.idgraph.control.api;
 
+import io.idgraph.rpc.TimeLimit;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,13 +13,14 @@ public interface BackupCatalog {
     List<Long> ownClusters();
 
     /** Gives false if another change came first. Completes once every reachable node knows. */
-    CompletableFuture<Boolean> replace(BackupSetting before, BackupSetting setting, long deadline);
+    CompletableFuture<Boolean> replace(BackupSetting before, BackupSetting setting, TimeLimit call, long deadline);
 
     /** Whether the cluster has written to no archive since its disks went back. It is false at the first level. */
     boolean awaitsArchive();
 
     /** As {@link #replace}, but every tenant and key then waits for a census to compare it with the new archive. */
-    CompletableFuture<Boolean> replaceWithCensus(BackupSetting before, BackupSetting setting, long deadline);
+    CompletableFuture<Boolean> replaceWithCensus(
+            BackupSetting before, BackupSetting setting, TimeLimit call, long deadline);
 
     /** What has yet to be compared with the archive must not be written there. */
     boolean mayWrite();

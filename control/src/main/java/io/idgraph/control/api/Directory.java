@@ -1,5 +1,6 @@
 package io.idgraph.control.api;
 
+import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,7 @@ public interface Directory {
     boolean hasWriteQuota();
 
     /** Completes once the nodes that answer have the change. Does nothing if the tenant is gone. */
-    CompletableFuture<Void> setQuota(int tenant, Quota change, long deadline);
+    CompletableFuture<Void> setQuota(int tenant, Quota change, TimeLimit call);
 
     /** How many loops the cluster's nodes have in all. */
     int loopCount();

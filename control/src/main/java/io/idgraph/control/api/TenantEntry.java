@@ -1,6 +1,9 @@
 package io.idgraph.control.api;
 
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the control group knows of a tenant. Only its ID, name, seed, lineage and quota are facts. The rest is a
@@ -92,5 +95,14 @@ public record TenantEntry(
     /** Whether its only slice should be on its home. */
     public boolean isMeantToBeWhole() {
         return wantedShards.size() == 1 && wantedShards.getFirst() == home;
+    }
+
+    /** For a call that has looked its tenant's name up again. Null means that it had not found any. */
+    public TenantEntry requireSameAs(@Nullable TenantEntry meant) {
+        if (meant != null && !lineage.equals(meant.lineage)) {
+            throw new ServiceException(
+                    Failure.UNAVAILABLE, "the tenant " + name + " was deleted, and another has its name now");
+        }
+        return this;
     }
 }

@@ -49,6 +49,7 @@ public final class Catalog {
     final Map<String, Long> retiredAt = new TreeMap<>();
     final NavigableSet<String> unconfirmedLeavers = new TreeSet<>();
     final NavigableSet<Integer> shardsGivenUp = new TreeSet<>();
+    private final SettingDates settingDates = new SettingDates();
     final SkippedVersions skipped = new SkippedVersions();
     private final RecentChanges recent = new RecentChanges();
     BackupSetting backup = BackupSetting.NONE;
@@ -311,6 +312,10 @@ public final class Catalog {
         return cells;
     }
 
+    public SettingDates settingDates() {
+        return settingDates;
+    }
+
     public BackupSetting backup() {
         return backup;
     }
@@ -320,7 +325,8 @@ public final class Catalog {
     }
 
     public void apply(Change change) {
-        switch (change) {
+        switch (settingDates.admit(change)) {
+            case Change.Dated _ -> {}
             case Change.NodeJoined(var info, long incarnation) ->
                 join(info, incarnation, old -> old.hadOtherDisk(incarnation));
             case Change.NodeRejoined(var info, long incarnation) -> join(info, incarnation, NodeEntry::namedNoDisk);

@@ -16,8 +16,10 @@ final class CatalogFormat {
     /** Never at the first level. */
     private static final int HAS_VERSION_AT_LOSS = 8;
 
-    /** Nor is this. */
+    /** Nor are these. */
     private static final int AWAITS_ARCHIVE = 16;
+
+    private static final int HAS_SETTING_DATES = 128;
 
     /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
     private static final int LOSS_SHIFT = 40;
@@ -50,6 +52,9 @@ final class CatalogFormat {
             }
             catalog.losses().versionAtLoss = (flags & HAS_VERSION_AT_LOSS) != 0 ? in.varint() : 0;
             catalog.losses().awaitsArchive = (flags & AWAITS_ARCHIVE) != 0;
+            if ((flags & HAS_SETTING_DATES) != 0) {
+                catalog.settingDates().restore(in);
+            }
             catalog.lossSeconds = in.smallVarint();
             catalog.nextTenantId = in.smallVarint();
             catalog.nextShardId = in.smallVarint();
@@ -85,11 +90,16 @@ final class CatalogFormat {
     private static ByteWriter writeTail(Catalog catalog, ByteWriter out) {
         catalog.cells().writeTo(out);
         catalog.skipped.writeTo(out.i64(catalog.mark));
-        int flags = HAS_FORMER_TENANTS | (catalog.losses().awaitsArchive ? AWAITS_ARCHIVE : 0);
+        int flags = HAS_FORMER_TENANTS
+                | (catalog.losses().awaitsArchive ? AWAITS_ARCHIVE : 0)
+                | (catalog.settingDates().isEmpty() ? 0 : HAS_SETTING_DATES);
         if (catalog.losses().versionAtLoss == 0) {
             out.u8(flags);
         } else {
             out.u8(flags | HAS_VERSION_AT_LOSS).varint(catalog.losses().versionAtLoss);
+        }
+        if (!catalog.settingDates().isEmpty()) {
+            catalog.settingDates().writeTo(out);
         }
         out.varint(catalog.lossSeconds).varint(catalog.nextTenantId).varint(catalog.nextShardId);
         catalog.replaced().writeTo(out);

@@ -147,6 +147,9 @@ public sealed interface Change {
     /** The same, and a cluster that has written to no archive since its restore then takes a census. Since level 2. */
     record BackupSetWithCensus(BackupSetting before, BackupSetting setting) implements Change {}
 
+    /** Does nothing if a change of the same {@link SettingDates subject} that was sent later has come first. From level 2. */
+    record Dated(int subject, long sentAt, Change change) implements Change {}
+
     /** The first of these gives its ID to a cluster from before there were IDs, if it had no tenant to derive one from. */
     record Marked(long mark) implements Change {}
 
@@ -156,6 +159,7 @@ public sealed interface Change {
                 || this instanceof TenantKeyCreated
                 || this instanceof KeyRevoked
                 || this instanceof QuotaSet
+                || (this instanceof Dated dated && !dated.change().mayAffectLayout())
                 || (this instanceof TenantAsked asked && asked.partitions() == 1));
     }
 
@@ -202,6 +206,7 @@ public sealed interface Change {
             case 57 -> new ShardGivenUp(in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in), BackupSetting.read(in));
             case 61 -> new BackupSetWithCensus(BackupSetting.read(in), BackupSetting.read(in));
+            case 85 -> new Dated(Math.toIntExact(in.zigzag()), in.zigzag(), read(in));
             case 70 -> new Marked(in.i64());
             case 71 -> new LevelRaised(in.smallVarint());
             case 50 -> new ClusterRestored(in.bool(), Lists.readShards(in));
@@ -224,6 +229,8 @@ public sealed interface Change {
             }
             case NodeRejoined(var info, long incarnation) ->
                 out.u8(28).add(info::writeTo).i64(incarnation);
+            case Dated(int subject, long sentAt, var change) ->
+                change.writeTo(out.u8(85).zigzag(subject).zigzag(sentAt));
             case Marked(long mark) -> out.u8(70).i64(mark);
             case LevelRaised(int level) -> out.u8(71).varint(level);
             case NodeDraining(var node) -> out.u8(1).string(node);

@@ -150,13 +150,13 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public CompletableFuture<List<KeyEntry>> keys(String tenant) {
-        return link.refresh(deadline())
-                .thenApply(_ -> copy.catalog()
-                        .keys()
-                        .of(
-                                tenant.equals(KeyEntry.EVERY_TENANT)
-                                        ? tenant
-                                        : directory.require(tenant).name()));
+        TenantEntry meant = cachedTenant(tenant);
+        return link.refresh(deadline()).thenApply(_ -> {
+            if (!tenant.equals(KeyEntry.EVERY_TENANT)) {
+                directory.require(tenant).requireSameAs(meant);
+            }
+            return copy.catalog().keys().of(tenant);
+        });
     }
 
     @Override

@@ -8,9 +8,11 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ApiKeys;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
+import io.idgraph.control.catalog.SettingDates;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.TimeLimit;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** See {@link BackupCatalog}. */
-record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) implements BackupCatalog {
+record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, SettingChanges settings)
+        implements BackupCatalog {
     private static final int REVOKED_AT_ONCE_MAX = 10_000;
 
     @Override
@@ -34,8 +37,9 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) impleme
     }
 
     @Override
-    public CompletableFuture<Boolean> replace(BackupSetting before, BackupSetting setting, long deadline) {
-        return commit(setting, deadline, new Change.BackupSet(before, setting));
+    public CompletableFuture<Boolean> replace(
+            BackupSetting before, BackupSetting setting, TimeLimit call, long deadline) {
+        return commit(setting, call, deadline, new Change.BackupSet(before, setting));
     }
 
     @Override
@@ -44,8 +48,9 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) impleme
     }
 
     @Override
-    public CompletableFuture<Boolean> replaceWithCensus(BackupSetting before, BackupSetting setting, long deadline) {
-        return commit(setting, deadline, new Change.BackupSetWithCensus(before, setting));
+    public CompletableFuture<Boolean> replaceWithCensus(
+            BackupSetting before, BackupSetting setting, TimeLimit call, long deadline) {
+        return commit(setting, call, deadline, new Change.BackupSetWithCensus(before, setting));
     }
 
     @Override
@@ -53,8 +58,8 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link) impleme
         return setting().writes() && !copy.catalog().losses().holdsAllTenants();
     }
 
-    private CompletableFuture<Boolean> commit(BackupSetting setting, long deadline, Change... changes) {
-        return link.commit(deadline, changes).thenCompose(_ -> {
+    private CompletableFuture<Boolean> commit(BackupSetting setting, TimeLimit call, long deadline, Change change) {
+        return settings.commit(SettingDates.BACKUP, change, call, deadline).thenCompose(_ -> {
             boolean isSet = setting().equals(setting);
             return spread(deadline).thenApply(_ -> isSet);
         });

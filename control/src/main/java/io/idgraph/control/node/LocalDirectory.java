@@ -19,6 +19,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -111,13 +112,18 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
-    public CompletableFuture<Void> setQuota(int tenant, Quota change, long deadline) {
-        return link.commit(deadline, new Change.QuotaSet(tenant, change))
-                .thenCompose(_ -> link.spread(
-                        link.members(),
-                        Ask.CATCH_UP,
-                        _ -> {},
-                        loop.millis() + Math.min(QUOTA_SPREAD_MILLIS, (deadline - loop.millis()) / 2)))
+    public CompletableFuture<Void> setQuota(int tenant, Quota change, TimeLimit call) {
+        long deadline = loop.millis() + call.millisLeft();
+        return settings()
+                .commit(tenant, new Change.QuotaSet(tenant, change), call, deadline)
+                .thenApply(_ -> cachedTenant(tenant))
+                .thenCompose(now -> now != null && !now.quota().with(change).equals(now.quota())
+                        ? SettingChanges.overtaken()
+                        : link.spread(
+                                link.members(),
+                                Ask.CATCH_UP,
+                                _ -> {},
+                                loop.millis() + Math.min(QUOTA_SPREAD_MILLIS, (deadline - loop.millis()) / 2)))
                 .thenAccept(_ -> {});
     }
 
@@ -238,6 +244,10 @@ public final class LocalDirectory implements Directory {
         return cached != null ? CompletableFuture.completedFuture(cached) : create(name, deadline);
     }
 
+    private SettingChanges settings() {
+        return new SettingChanges(copy, link, this::roughMillis);
+    }
+
     private CompletableFuture<TenantEntry> create(String name, long deadline) {
         return creations
                 .create(name, deadline)
@@ -299,7 +309,7 @@ public final class LocalDirectory implements Directory {
 
     @Override
     public BackupCatalog backups() {
-        return new LocalBackupCatalog(loop, copy, link);
+        return new LocalBackupCatalog(loop, copy, link, settings());
     }
 
     @Override

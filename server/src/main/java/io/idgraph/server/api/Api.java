@@ -248,7 +248,7 @@ public final class Api implements Application {
             case PROBE -> handler.serve(call);
             case EVENTS, OTHER -> {
                 call.countFromSending(health, route.access());
-                yield handler.serve(call);
+                yield call.unlessGivenUp(route.access(), () -> handler.serve(call));
             }
         };
     }

@@ -110,12 +110,30 @@ record Call(
             return;
         }
         // Nothing in such a call tells whether another has overtaken it. A client that still waits sends it again.
-        if (access == Access.TENANT_ADMIN || access == Access.CLUSTER_ADMIN) {
+        if (isAdminsChange(access)) {
             throw HttpError.unavailable("this node stood still while the request may have been waiting; send it again");
         }
         if (!isDated && (access == Access.WRITE || access == Access.SEGMENT)) {
             request.ageTo(Math.min(still.sinceStart(), 2 * TIMEOUT_MILLIS_MAX));
         }
+    }
+
+    /** An admin who has hung up may have made another change since, which this one must not undo. */
+    <T> CompletableFuture<T> unlessGivenUp(Access access, Supplier<CompletableFuture<T>> work) {
+        if (!isAdminsChange(access)) {
+            return work.get();
+        }
+        return request.endWithClient().thenCompose(isAwaited -> {
+            if (!isAwaited) {
+                throw HttpError.unavailable("the client has closed its side of the connection, so nothing was done");
+            }
+            return work.get();
+        });
+    }
+
+    private boolean isAdminsChange(Access access) {
+        return (access == Access.TENANT_ADMIN || access == Access.CLUSTER_ADMIN)
+                && !request.method().equals(HttpMethod.GET);
     }
 
     CompletableFuture<?> tellLoop(Runnable task) {

@@ -17,7 +17,7 @@ final class ConnectionInput {
     private final Channel channel;
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private boolean paused;
-    private boolean halfClosed;
+    private volatile boolean halfClosed;
     private boolean ended;
     private boolean isCutShort;
 

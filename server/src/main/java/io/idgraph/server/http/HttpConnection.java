@@ -142,6 +142,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         isPipelining = true;
     }
 
+    /** Any thread. A half-close looks the same. */
+    boolean hasClientLeft() {
+        return input.isHalfClosed() || !channel.isActive();
+    }
+
     boolean isEnding() {
         return endsWhenDrained || input.isHalfClosed();
     }

@@ -29,6 +29,7 @@ public final class Request {
     private @Nullable IntConsumer answerListener;
     private @Nullable List<Runnable> tasksIfPipelining;
     private boolean isStallAnOverload;
+    private boolean endsWithClient;
     private String label = "unknown";
 
     Request(RequestHead head, HttpConnection connection, Channel channel, long startNanos) {
@@ -130,8 +131,16 @@ public final class Request {
 
     /** Ends when {@link #within} would. */
     public TimeLimit limit(long millis) {
-        long endNanos = waitingSinceNanos + TimeUnit.MILLISECONDS.toNanos(millis);
-        return () -> Math.floorDiv(endNanos - System.nanoTime(), 1_000_000);
+        return new RequestLimit(waitingSinceNanos, millis, endsWithClient ? connection : null);
+    }
+
+    /**
+     * Makes its limits end when its client hangs up. The result waits for one more look at the socket, where the end may
+     * lie just behind the request, and tells whether the client is still there.
+     */
+    public CompletableFuture<Boolean> endWithClient() {
+        endsWithClient = true;
+        return sleep(1).thenApply(_ -> !connection.hasClientLeft());
     }
 
     /** For a request that is known to have been on its way for longer than this node has seen. */

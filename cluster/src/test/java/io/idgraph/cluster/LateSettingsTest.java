@@ -1,0 +1,86 @@
+package io.idgraph.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** A quota or backup setting never undoes one that was sent after it. */
+class LateSettingsTest extends BackupFixture {
+    private final TenantEntry tenant = cluster.put("shop", 1);
+
+    private record Sent(long ageMillis, long millisLeft) implements TimeLimit {
+        static Sent ago(long millis) {
+            return new Sent(millis, 7_000 - millis);
+        }
+    }
+
+    @Test
+    void anEarlierQuotaIsRefused() {
+        assertThat(setQuota("n0", tenant, 5, 0)).isNull();
+        assertThat(setQuota("n1", tenant, 500, 2_000)).isEqualTo(Failure.UNAVAILABLE);
+        assertThat(quota()).isEqualTo(5);
+    }
+
+    @Test
+    void alsoIfItsNodeHasMissedTheLaterOne() {
+        cluster.world.network().isolate(List.of("n2"));
+        cluster.world.runFor(3_000);
+        var early = cluster.node("n2").metering().setQuota(tenant, limitOf(500), Sent.ago(0));
+        cluster.world.runFor(100);
+        assertThat(setQuota("n0", tenant, 5, 0)).isNull();
+        cluster.world.network().heal();
+        cluster.world.runFor(8_000);
+        assertThat(early).isCompletedExceptionally();
+        assertThat(quota()).isEqualTo(5);
+    }
+
+    @Test
+    void aSlowCallIsTakenIfNoneHasOvertakenIt() {
+        assertThat(setQuota("n0", cluster.put("other", 1), 5, 0)).isNull();
+        assertThat(setQuota("n1", tenant, 500, 2_000)).isNull();
+        assertThat(quota()).isEqualTo(500);
+    }
+
+    @Test
+    void soIsAQuickOneAfterTheClocksWereSetBack() {
+        assertThat(setQuota("n0", tenant, 5, 0)).isNull();
+        for (Machine machine : cluster.nodeMachines()) {
+            machine.jumpWallClock(-10_000);
+        }
+        cluster.world.runFor(3_000);
+        assertThat(setQuota("n1", tenant, 500, 0)).isNull();
+        assertThat(quota()).isEqualTo(500);
+    }
+
+    @Test
+    void anEarlierBackupSettingIsRefused() {
+        set(Duration.ofDays(9));
+        var shorter = OptionalLong.of(Duration.ofDays(2).toMillis());
+        assertThat(cluster.failureOf("n1", _ -> cluster.node("n1").backups().set(URL, shorter, Sent.ago(2_000))))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertThat(cluster.failureOf("n1", _ -> cluster.node("n1").backups().turnOff(false, Sent.ago(2_000))))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertThat(status().setting().keepMillis()).isEqualTo(Duration.ofDays(9).toMillis());
+    }
+
+    private Failure setQuota(String node, TenantEntry of, long identifiers, long ageMillis) {
+        return cluster.failureOf(
+                node, _ -> cluster.node(node).metering().setQuota(of, limitOf(identifiers), Sent.ago(ageMillis)));
+    }
+
+    private static Quota limitOf(long identifiers) {
+        return new Quota(Quota.UNCHANGED, Quota.UNCHANGED, identifiers);
+    }
+
+    private long quota() {
+        return cluster.administration("n0").cachedTenant("shop").quota().identifiers();
+    }
+}

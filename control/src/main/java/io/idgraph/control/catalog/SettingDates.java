@@ -1,0 +1,45 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.rpc.CallOrder;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** When the last changes of quotas and of the backup setting were sent, so that no earlier one undoes them. */
+public final class SettingDates {
+    /** The other subjects are tenants' IDs. */
+    public static final int BACKUP = -1;
+
+    private final SequencedMap<Integer, Long> bySubject = new LinkedHashMap<>();
+
+    public long of(int subject) {
+        return bySubject.getOrDefault(subject, 0L);
+    }
+
+    /** Unwraps a dated change, unless it is overtaken. Only recent dates are kept. */
+    Change admit(Change change) {
+        if (!(change instanceof Change.Dated(int subject, long sentAt, var wrapped))
+                || CallOrder.isOvertaken(sentAt, of(subject))) {
+            return change;
+        }
+        bySubject.putLast(subject, sentAt);
+        while (Math.abs(sentAt - bySubject.firstEntry().getValue()) > 2 * CallOrder.OVERTAKING_MILLIS_MAX) {
+            bySubject.pollFirstEntry();
+        }
+        return wrapped;
+    }
+
+    boolean isEmpty() {
+        return bySubject.isEmpty();
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(
+                bySubject.entrySet(), (date, item) -> item.zigzag(date.getKey()).zigzag(date.getValue()));
+    }
+
+    void restore(ByteReader in) {
+        in.list(item -> bySubject.put(Math.toIntExact(item.zigzag()), item.zigzag()));
+    }
+}
