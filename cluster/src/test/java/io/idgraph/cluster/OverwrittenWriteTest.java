@@ -13,7 +13,6 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader dies with Bob's write, the others give its position to Alice, and then the shard goes back. */
 class OverwrittenWriteTest extends LossFixture {
@@ -21,13 +20,12 @@ class OverwrittenWriteTest extends LossFixture {
     private final long kept = write(tenant, "cookie:last");
     private final String keptId = idOf(tenant, "cookie:last");
 
-    private List<Long> digestsOfAlice = List.of();
     private List<Long> digestsBefore = List.of();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aWriteThatOnlyADeadLeaderHadTakesNothingThatWentToAnother(boolean restores) {
-        long lost = assertBobTakesNoIdOfAlice((leader, backups) -> {
+        assertBobTakesNoIdOfAlice((leader, backups) -> {
             if (restores) {
                 restore(backups);
             } else {
@@ -36,7 +34,7 @@ class OverwrittenWriteTest extends LossFixture {
             }
         });
 
-        assertFeedsAreGone(tenant, lost);
+        assertThat(idOf(tenant, "login:bob")).as("may have been acknowledged").isNotNull();
     }
 
     @ParameterizedTest
@@ -51,16 +49,17 @@ class OverwrittenWriteTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the write may as well have been acknowledged", withExceptions = AssertionError.class)
     void norAPosition() {
-        assertFeedsAreGone(tenant, assertBobTakesNoIdOfAlice((_, snapshots) -> rebootOn(snapshots)));
+        long alice = assertBobTakesNoIdOfAlice((_, snapshots) -> rebootOn(snapshots));
+
+        assertThat(write(tenant, "login:bob")).isGreaterThan(alice);
+        assertFeedsAreGone(tenant, alice);
     }
 
     @Test
-    void norDoesItPassForTheOtherWriteWithAReaderWhoHasItsDigest() {
-        long alice = assertBobTakesNoIdOfAlice((_, snapshots) -> rebootOn(snapshots));
+    void aReaderWhoStoppedBeforeBothWritesGoesOn() {
+        assertBobTakesNoIdOfAlice((_, snapshots) -> rebootOn(snapshots));
 
-        assertThat(digestsAt("n1", alice)).doesNotContainAnyElementsOf(digestsOfAlice);
         assertThat(digestsAt("n1", kept)).isEqualTo(digestsBefore);
     }
 
@@ -86,14 +85,15 @@ class OverwrittenWriteTest extends LossFixture {
         long lost = cluster.write(other, tenant, link(1, "login:alice")).position(0);
         String lostId = idOf(other, tenant, "login:alice");
 
-        digestsOfAlice = digestsAt(other, lost);
         digestsBefore = digestsAt(other, kept);
 
         goBack.accept(leader, backups);
 
-        assertThat(idOf(tenant, "login:bob")).isNotIn(null, lostId);
+        String ofBob = idOf(tenant, "login:bob");
+        assertThat(ofBob).isNotEqualTo(lostId);
         assertThat(idOf(tenant, "cookie:last")).isEqualTo(keptId);
-        assertThat(cluster.log("n1", tenant, kept, 10)).hasSize(1);
+        assertThat(cluster.log("n1", tenant, kept, 10)).hasSize(ofBob == null ? 0 : 1);
+        assertFeedsAreGone(tenant, lost);
         return lost;
     }
 }

@@ -10,6 +10,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Network;
+import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;
 import io.idgraph.rpc.Method;
@@ -99,7 +100,8 @@ class WriteCallTest {
                     && sent.to().equals(gateway)
                     && Envelope.decode(sent.bytes()).group() == whole.home()
                     && Envelope.decode(sent.bytes()).message() instanceof Message.Append append) {
-                appends.add(append.entries().size());
+                appends.add((int)
+                        append.entries().stream().filter(Entry::isProposal).count());
             }
             return true;
         });

@@ -8,6 +8,14 @@ public interface StateMachine {
     @Nullable
     Object apply(byte[] entry);
 
+    /**
+     * Whether new entries must wait for a second round of syncs, so that none counts which a lost history may have
+     * replaced. Once true, it stays so.
+     */
+    default boolean needsConfirmations() {
+        return false;
+    }
+
     /** Whether it has put off some of the work of entries that it took. A replica that is far behind waits for that. */
     default boolean hasBacklog() {
         return false;

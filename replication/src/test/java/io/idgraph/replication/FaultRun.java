@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** One seed: half a minute of faults under load, then calm, in which everything must heal and nothing be missing. */
 final class FaultRun {
@@ -32,6 +33,11 @@ final class FaultRun {
         groups = 1 + (int) (seed % 3);
         cluster = new TestCluster(seed, seed % 2 == 0 ? 3 : 5, groups, ReplicationSettings.tiny());
         world = cluster.world;
+    }
+
+    FaultRun withConfirmations() {
+        IntStream.range(0, groups).forEach(id -> cluster.history(id).needsConfirmations = true);
+        return this;
     }
 
     /** Returns a hash of everything that happened. */

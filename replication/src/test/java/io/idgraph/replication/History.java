@@ -11,6 +11,7 @@ final class History {
     private final List<Long> firstAppliedMillis = new ArrayList<>();
     private final List<Long> lost = new ArrayList<>();
 
+    boolean needsConfirmations;
     boolean hasResumedAfterLoss;
     int secondsOfLoss;
 

@@ -58,6 +58,11 @@ final class Ledger implements StateMachine {
         require(history.doubts.computeIfAbsent(random, _ -> values.size()) == values.size());
     }
 
+    @Override
+    public boolean needsConfirmations() {
+        return history.needsConfirmations;
+    }
+
     int restored() {
         return restored;
     }

@@ -6,15 +6,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Run more with {@code -Dseeds=10000}, or one with {@code -DfirstSeed=7 -Dseeds=1}. */
 class SeededFaultsTest {
-    @Test
-    void everySeedKeepsEveryPromiseAndHeals() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everySeedKeepsEveryPromiseAndHeals(boolean confirms) {
         long first = Long.getLong("firstSeed", 0);
         List<String> failures = LongStream.range(first, first + Long.getLong("seeds", 60))
                 .parallel()
-                .mapToObj(SeededFaultsTest::failureOf)
+                .mapToObj(seed -> failureOf(seed, confirms))
                 .filter(Objects::nonNull)
                 .toList();
 
@@ -26,9 +29,10 @@ class SeededFaultsTest {
         assertThat(new FaultRun(5).run()).isEqualTo(new FaultRun(5).run());
     }
 
-    static String failureOf(long seed) {
+    static String failureOf(long seed, boolean confirms) {
         try {
-            new FaultRun(seed).run();
+            var faults = new FaultRun(seed);
+            (confirms ? faults.withConfirmations() : faults).run();
             return null;
         } catch (AssertionError | RuntimeException failure) {
             return "seed " + seed + ": " + failure + (failure.getCause() == null ? "" : ", from " + failure.getCause());

@@ -9,6 +9,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.control.api.Levels;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.replication.Group;
@@ -58,6 +59,7 @@ public final class Shard implements StateMachine {
     private final Containment containment;
     private final ShardLevel level;
     private final MixedBatchRunner mixedBatches;
+    private final EntryRunner entries;
     private final Fragments.Joiner fragments = new Fragments.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
@@ -78,6 +80,7 @@ public final class Shard implements StateMachine {
         this.listener = listener;
         histories = new Histories(context, this::awaitsRecovery, containment::reloadAfter);
         mixedBatches = new MixedBatchRunner(context, tenants::get);
+        entries = new EntryRunner(this, mixedBatches, losses, level);
     }
 
     public int id() {
@@ -286,34 +289,12 @@ public final class Shard implements StateMachine {
 
     @Override
     public Object apply(byte[] entry) {
-        long freshAt = logFreshAt();
-        List<CompletableFuture<?>> results = new ArrayList<>();
-        var in = new ByteReader(entry);
-        int version = in.requireVersion("an entry of a shard's log", Command.FORMAT_VERSION);
-        while (in.hasMore()) {
-            if (in.skipIf(Command.MIXED_BATCH)) {
-                results.addAll(mixedBatches.accept(in, version, freshAt));
-            } else if (in.skipIf(Command.OPEN_SHARD)) {
-                losses.open(in.i64(), in.i64());
-                results.add(CompletableFuture.completedFuture(null));
-            } else if (in.skipIf(Command.SET_LEVEL)) {
-                level.reach(in.i32());
-                results.add(CompletableFuture.completedFuture(null));
-            } else if (in.skipIf(Command.REWRITE)) {
-                results.add(CompletableFuture.completedFuture(++rewrites));
-            } else if (in.skipIf(Command.ARCHIVED)) {
-                histories.archived().apply(ArchiveMarks.Update.read(in));
-                results.add(CompletableFuture.completedFuture(null));
-            } else {
-                var command = Command.read(in);
-                context.beat().countWrites(1);
-                if (command.kind() == Command.Kind.DROP) {
-                    drop(command.tenant().id());
-                }
-                results.add(tenantFor(command.tenant()).accept(command, freshAt));
-            }
-        }
-        return new Proposer.Accepted(results);
+        return entries.run(entry);
+    }
+
+    @Override
+    public boolean needsConfirmations() {
+        return level() >= Levels.SECOND;
     }
 
     @Override
@@ -453,6 +434,18 @@ public final class Shard implements StateMachine {
     @Nullable
     Leap leap() {
         return losses.leap();
+    }
+
+    CompletableFuture<?> accept(Command command, long freshAt) {
+        context.beat().countWrites(1);
+        if (command.kind() == Command.Kind.DROP) {
+            drop(command.tenant().id());
+        }
+        return tenantFor(command.tenant()).accept(command, freshAt);
+    }
+
+    long countRewrite() {
+        return ++rewrites;
     }
 
     Containment containment() {

@@ -12,6 +12,7 @@ public final class StoredEntry {
     private final long index;
     private final int term;
     private final Entry.Kind kind;
+    private final long confirmedIndex;
     private final int length;
     private final int checksum;
     private final @Nullable Membership members;
@@ -28,6 +29,7 @@ public final class StoredEntry {
         this.index = index;
         this.term = entry.term();
         this.kind = entry.kind();
+        this.confirmedIndex = entry.confirmedIndex();
         this.payload = entry.payload();
         this.length = entry.payload().length;
         this.checksum = entry.checksum();
@@ -48,6 +50,14 @@ public final class StoredEntry {
 
     public Entry.Kind kind() {
         return kind;
+    }
+
+    public long confirmedIndex() {
+        return confirmedIndex;
+    }
+
+    public boolean isDoubt() {
+        return kind == Entry.Kind.NEW_TERM && length > 1;
     }
 
     public int length() {

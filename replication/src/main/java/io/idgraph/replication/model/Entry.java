@@ -21,7 +21,11 @@ public record Entry(int term, Kind kind, byte[] payload, int checksum) {
     public enum Kind {
         PROPOSAL,
         NEW_TERM,
-        MEMBERS
+        MEMBERS,
+        /** A proposal that counts only with a confirmation. */
+        PROVISIONAL,
+        /** Has the commit index that its leader had reached. */
+        CONFIRMATION
     }
 
     public Entry(int term, Kind kind, byte[] payload) {
@@ -35,6 +39,22 @@ public record Entry(int term, Kind kind, byte[] payload, int checksum) {
     /** Releases before 0.4.0 left the payload empty, and state machines hear nothing of those terms. */
     public static Entry ofNewTerm(int term, @Nullable Doubt doubt) {
         return new Entry(term, Kind.NEW_TERM, doubt == null ? new byte[1] : doubt.toBytes());
+    }
+
+    public static Entry ofConfirmation(int term, long commitIndex) {
+        return new Entry(
+                term,
+                Kind.CONFIRMATION,
+                new ByteWriter(Long.BYTES).i64(commitIndex).toBytes());
+    }
+
+    public boolean isProposal() {
+        return kind == Kind.PROPOSAL || kind == Kind.PROVISIONAL;
+    }
+
+    /** Zero unless it is a confirmation. */
+    public long confirmedIndex() {
+        return kind == Kind.CONFIRMATION ? new ByteReader(payload).i64() : 0;
     }
 
     public Membership members() {
@@ -80,6 +100,9 @@ public record Entry(int term, Kind kind, byte[] payload, int checksum) {
         }
         if (entry.kind == Kind.NEW_TERM && entry.payload.length > 1 && entry.payload.length != Doubt.BYTES) {
             throw new MalformedException("a new term carries a doubt, a mark or nothing");
+        }
+        if (entry.kind == Kind.CONFIRMATION && entry.payload.length != Long.BYTES) {
+            throw new MalformedException("a confirmation carries an index");
         }
         return entry;
     }

@@ -285,7 +285,7 @@ public final class RaftCore {
             case Message.Vote m -> m.startId() == startId && (!m.isPreVote() || mayStand());
             case Message.TakeOver _ -> mayStand();
             case Message.Append m ->
-                owner.takesProposals() || m.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.PROPOSAL);
+                owner.takesProposals() || m.entries().stream().noneMatch(Entry::isProposal);
             case Message.Appended m -> m.lastIndex() <= store.log().lastIndex();
             case Message.Refused _ -> true;
         };

@@ -77,6 +77,15 @@ final class Applier implements AppliedState {
         return loaded != null && loaded.hasBacklog() && isFarBehind();
     }
 
+    /** Whether it has applied all that it can of the committed entries up to this one. */
+    boolean hasCaughtUpTo(long wanted) {
+        return appliedIndex() >= Math.min(wanted, Confirmations.decidedIndex(store));
+    }
+
+    Entry.Kind kindOfProposals() {
+        return machine != null && machine.needsConfirmations() ? Entry.Kind.PROVISIONAL : Entry.Kind.PROPOSAL;
+    }
+
     int appliedTerm() {
         return term;
     }
@@ -182,7 +191,7 @@ final class Applier implements AppliedState {
     }
 
     private long targetIndex() {
-        return appliesUncommitted ? store.log().lastIndex() : store.commitIndex();
+        return appliesUncommitted ? store.log().lastIndex() : Confirmations.decidedIndex(store);
     }
 
     private void step() {
@@ -274,11 +283,12 @@ final class Applier implements AppliedState {
             index++;
             term = entry.term();
             members = Objects.requireNonNullElse(stored.members(), members);
-            if (entry.kind() == Entry.Kind.PROPOSAL) {
+            if (entry.kind() == Entry.Kind.PROPOSAL
+                    || (entry.isProposal() && !Confirmations.isVoid(store.log(), index))) {
                 replica.entryApplied(index, target.apply(entry.payload()));
             } else if (entry.kind() == Entry.Kind.NEW_TERM && entry.payload().length == 1) {
                 target.resumeUnderNewLeader();
-            } else if (entry.kind() == Entry.Kind.NEW_TERM && entry.payload().length > 0) {
+            } else if (stored.isDoubt()) {
                 Doubt doubt = Doubt.read(entry.payload());
                 target.resumeAfterDoubt(doubt.seconds(), doubt.random());
             }

@@ -37,6 +37,7 @@ final class Leadership {
     private final NodeContext context;
     private final GroupStore store;
     private final RaftCore raft;
+    private final Applier applier;
     private final int term;
     private final ProbeRounds rounds;
     private final Proposals proposals = new Proposals();
@@ -61,12 +62,19 @@ final class Leadership {
     private boolean open;
     private boolean closed;
 
-    Leadership(NodeContext context, GroupStore store, RaftCore raft, ProbeRounds rounds, Checkpoints checkpoints) {
+    Leadership(
+            NodeContext context,
+            GroupStore store,
+            RaftCore raft,
+            Applier applier,
+            Freshness freshness,
+            Checkpoints checkpoints) {
         this.context = context;
         this.store = store;
         this.raft = raft;
         this.term = store.term();
-        this.rounds = rounds;
+        this.applier = applier;
+        this.rounds = new ProbeRounds(context, store, applier, freshness);
         this.checkpoints = checkpoints;
         this.pacer = new Pacer(store.id(), LogMarks.of(store.log(), context.now()));
         this.laggards = new Laggards(context, store, raft, rounds, checkpoints.leases(), pacer);
@@ -111,7 +119,7 @@ final class Leadership {
 
     /** Carries on in a later task, so that everything proposed meanwhile shares one append. */
     void wake() {
-        if (!appendScheduled && (successor != null || mayAppend() || awaitsPromotion())) {
+        if (!appendScheduled && (successor != null || mayAppend() || awaitsPromotion() || Confirmations.isDue(store))) {
             appendScheduled = true;
             context.loop().execute(this::carryOn);
         }
@@ -282,6 +290,9 @@ final class Leadership {
         if (awaitsPromotion()) {
             reconcile();
         }
+        if (Confirmations.isDue(store)) {
+            raft.append(List.of(Entry.ofConfirmation(term, store.commitIndex())));
+        }
         long lastIndex = store.log().lastIndex();
         if (mayAppend()) {
             appendWhenDue(lastIndex);
@@ -299,7 +310,7 @@ final class Leadership {
                 wake();
             });
         } else {
-            List<Entry> entries = proposals.take(term, lastIndex);
+            List<Entry> entries = proposals.take(term, applier.kindOfProposals(), lastIndex);
             long bytes = 0;
             for (Entry entry : entries) {
                 bytes += entry.payload().length;

@@ -170,7 +170,7 @@ final class ProbeRounds {
     private void begin(Map<Follower, Stamp> stamps) {
         // Until an entry of its own term commits, a leader does not know how far its predecessors got.
         long commitIndex = store.log().idAt(store.commitIndex()).term() == term
-                ? store.commitIndex()
+                ? Confirmations.decidedIndex(store)
                 : store.log().lastIndex();
         unproven.add(new Round(++lastRound, freshness.stamp(), commitIndex, stamps, waitingReaders));
         lastRoundReaders = waitingReaders.size();

@@ -49,12 +49,12 @@ final class Proposals {
     }
 
     /** The entries to append after this index. */
-    List<Entry> take(int term, long lastIndex) {
+    List<Entry> take(int term, Entry.Kind kind, long lastIndex) {
         List<Entry> entries = new ArrayList<>();
         while (canTake()) {
             Queued proposal = queued.removeFirst();
             int bytes = proposal.payload().length;
-            entries.add(new Entry(term, Entry.Kind.PROPOSAL, proposal.payload()));
+            entries.add(new Entry(term, kind, proposal.payload()));
             inLog.add(new InLog(lastIndex + entries.size(), bytes, proposal.result()));
             queuedBytes -= bytes + OVERHEAD_BYTES;
             inLogBytes += bytes;

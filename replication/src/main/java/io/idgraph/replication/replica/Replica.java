@@ -126,7 +126,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     /** Whether the state machine has yet to take in what this disk knows to be committed. */
     boolean isLoading() {
-        return !applier.isStranded() && applier.appliedIndex() < Math.min(answerFromIndex, store.commitIndex());
+        return !applier.isStranded() && !applier.hasCaughtUpTo(answerFromIndex);
     }
 
     boolean isLonely() {
@@ -241,9 +241,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     @Override
     public boolean isFitToLead() {
-        return isFitToRelay()
-                && applier.appliedIndex()
-                        >= Math.max(store.settled().index(), Math.min(answerFromIndex, store.commitIndex()));
+        return isFitToRelay() && applier.hasCaughtUpTo(Math.max(store.settled().index(), answerFromIndex));
     }
 
     @Override
@@ -282,8 +280,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             endLeadership();
         }
         if (leadership == null && raft != null && raft.isLeader()) {
-            leadership = new Leadership(
-                    context, store, raft, new ProbeRounds(context, store, applier, freshness), checkpoints);
+            leadership = new Leadership(context, store, raft, applier, freshness, checkpoints);
             leadership.rounds().heartbeat();
         }
         if (leadership != null) {
