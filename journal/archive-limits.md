@@ -1,20 +1,10 @@
 # What an archive cannot show
 
-Each of these has two histories that leave the same bytes. That rules out a fix only in part, as each says. Each has a test that is expected to
-fail, in `ArchiveLimitsTest` or `PurgeTest`. The options were reasoned through, not built.
+Each of these has two histories that leave the same bytes. Two earlier arguments here were refuted, and their bugs fixed:
+[missing newest objects](bugs/restore-misses-newest-log-objects.md) and [a drill's folder](bugs/drill-taken-for-heir.md).
 
-**The newest objects are missing.** One cluster dies just before an upload. Another makes it, goes on for an hour, and
-loses all that it wrote since. The first must be restored unasked, and the second must not. A later object that vouches for
-an earlier one only moves the end. While the cluster runs, `verify` compares the archive with the shards. The oldest
-snapshot is alike: without it, an archive looks pruned. This holds only if every newer object is gone. Removals that remain
-name later positions, and a restore ignores that. They can be seconds ahead after an ordinary loss too, so a fix must tell
-the two apart, or name the lost positions in its result.
-
-**A drill runs `backup set` on production's URL, and production dies within ten seconds.** In a planned replacement the
-operator also restores while the old cluster runs, stops that, and runs `backup set`. The first wants the old folder and
-the second the new. Only the operator knows, and `--cluster` says it. A wait in `backup set` would not help, since
-production can die during it. But where the old folder goes on past the fork, which is the case that loses events,
-asking for `--cluster` is right in both histories. That needs the fork's position in the archive, and is not built.
+**The whole archive goes back,** with the objects that were deleted since. That is byte for byte the archive of a cluster
+that died then, which must be restored unasked. While the cluster runs, `verify` compares the archive with the shards.
 
 **An abandoned archive returns unmarked.** See [its bug](bugs/revoked-key-returns-from-left-archive.md).
 

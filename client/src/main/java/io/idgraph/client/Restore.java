@@ -21,6 +21,7 @@ public final class Restore {
      * @param position the last of its source's log that it has
      * @param keys how many came with it
      * @param loneSnapshot if so, erasures made since that must be sent again
+     * @param acceptedLoss what would have stopped it without {@link #acceptLoss}
      */
     public record Result(
             String tenant,
@@ -28,7 +29,8 @@ public final class Restore {
             long position,
             int keys,
             boolean loneSnapshot,
-            @Nullable String failure) {}
+            @Nullable String failure,
+            @Nullable String acceptedLoss) {}
 
     record Progress(boolean done, double progress, @Nullable String failure, List<Result> tenants) {}
 

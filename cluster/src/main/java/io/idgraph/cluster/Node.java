@@ -187,7 +187,7 @@ public final class Node {
         var census = new CensusTaker(homes, archives);
         census.start();
         control.reportProblems(census::problems);
-        new Replayer(homes, shards).serve(calls);
+        new Replayer(homes, shards).serve(calls, this::service);
         var logArchiver = new LogArchiver(homes, shards, archives);
         logArchiver.start(calls);
         control.reportProblems(logArchiver::problems);
@@ -205,7 +205,7 @@ public final class Node {
         control.reportMemory(capacity::memory);
         control.reportProblems(setAside::problems);
 
-        var restores = new Restores(homes, archives, scratch, self.id());
+        var restores = new Restores(homes, archives, scratch, this::service, self.id());
         restores.start(calls, replicas);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), restores, questions, shards);
         new FileRewriter(platform, control.directory(), replicas, shards, scratch, cold)

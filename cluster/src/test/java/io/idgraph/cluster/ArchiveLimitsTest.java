@@ -4,13 +4,14 @@ import static io.idgraph.cluster.ArchiveScenes.ALL;
 import static io.idgraph.cluster.ArchiveScenes.add;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What no reader of an archive can know. journal/archive-limits.md has the reasons. */
+/** What an archive shows only through records kept for the purpose, or not at all. See journal/archive-limits.md. */
 class ArchiveLimitsTest {
     private final RestoreFixture source = new RestoreFixture();
 
@@ -22,9 +23,6 @@ class ArchiveLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the archive looks as if the cluster had died earlier",
-            withExceptions = AssertionError.class)
     void aRestoreNoticesThatTheNewestObjectsAreMissing() {
         List<String> older = source.store().names();
         add(source, "shop", "bob");
@@ -35,9 +33,6 @@ class ArchiveLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore compares the end of the log with snapshots only",
-            withExceptions = AssertionError.class)
     void aRestoreNoticesThatRemovalsAreFarAheadOfTheLog() {
         List<String> older = source.store().names();
         for (String person : List.of("bob", "cy", "di")) {
@@ -53,9 +48,6 @@ class ArchiveLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the archive looks as if the drill had replaced production",
-            withExceptions = AssertionError.class)
     void aDrillThatBeganInProductionsLastSecondsIsNotTakenForItsHeir() {
         RestoreFixture drill = source.elsewhere();
         drill.restore(ALL);
@@ -64,6 +56,44 @@ class ArchiveLimitsTest {
         drill.archive();
 
         assertThat(drill.elsewhere().failureOf(ALL)).contains("--cluster");
+    }
+
+    @Test
+    void anHeirWhoseSourceArchivedNothingMoreIsTakenUnasked() {
+        long before = add(source, "shop", "bob");
+        add(source, "shop", "mistake");
+        RestoreFixture heir = source.elsewhere();
+        heir.restore(ArchiveScenes.shopAt(before));
+        heir.archive();
+
+        assertThat(heir.elsewhere().failureOf(ALL)).isNull();
+    }
+
+    @Test
+    void theLogBeforeATenantsFirstSnapshotCanBeRestored() {
+        source.store().refuse(name -> name.contains("/tenants/"));
+        source.tenant("young", 1);
+        long early = add(source, "young", "ada");
+        add(source, "young", "bob");
+        source.store().refuse(_ -> false);
+        source.snapshotAll();
+
+        source.restore(RestoreRequest.ofOne(RestoreFixture.URL, "young", early, "copy", 0));
+        assertThat(ArchiveScenes.served(source, "copy", "ada", "bob")).containsExactly("ada");
+    }
+
+    @Test
+    void aRunningClusterMendsTheLossOfItsNewestObjects() {
+        List<String> older = source.store().names();
+        add(source, "shop", "bob");
+        source.store().names().stream().filter(name -> !older.contains(name)).forEach(source.store()::lose);
+
+        assertThat(ArchiveScenes.verify(source, null)).isNotEmpty();
+        ArchiveScenes.settle(source);
+
+        RestoreFixture target = source.elsewhere();
+        target.restore(ALL);
+        assertThat(ArchiveScenes.served(target, "shop", "bob")).isNotEmpty();
     }
 
     @Test

@@ -76,7 +76,10 @@ class ArchiveRestoreTest {
         assertThat(shapes(source.export(copy))).isEqualTo(shapes(source.export(twin)));
         assertThat(source.cluster.failureOf("n0", service -> service.log(copy, to + 1, 1)))
                 .isEqualTo(Failure.GONE);
-        assertThat(source.failureOf(to(5, "early"))).contains("oldest snapshot is at position 11");
+        assertThat(source.run(to(5, "first")).results().getFirst().position()).isEqualTo(5);
+        RestoreFixture pruned = source.elsewhere();
+        ArchiveScenes.objects(pruned, "/log/").forEach(pruned.store()::lose);
+        assertThat(pruned.failureOf(to(5, "early"))).contains("oldest snapshot is at position 11");
         assertThat(source.failureOf(to(202, "late"))).contains("nothing past position 201");
     }
 

@@ -202,8 +202,8 @@ class ArchivedLogTest extends LossFixture {
                     .containsKey(ends.get(tenant.id()));
         }
         assertThat(store.calls() - callsBefore)
-                .as("with the listings")
-                .isLessThanOrEqualTo(logObjects().size() + 5);
+                .as("with the listings and the record of the extent")
+                .isLessThanOrEqualTo(logObjects().size() + 7);
     }
 
     /** Gives the last position. */

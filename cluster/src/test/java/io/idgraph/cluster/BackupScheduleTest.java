@@ -191,6 +191,16 @@ class BackupScheduleTest extends BackupFixture {
     }
 
     @Test
+    void strayFilesDoNotMakeABareMountPointTheArchive() {
+        set(WEEK);
+        cluster.world.runFor(10_000);
+        store.names().forEach(store::lose);
+        await(cluster.world.addMachine("admin").start().stores().open(URL).create("NOT_MOUNTED", new byte[1]));
+
+        assertThatThrownBy(() -> set(WEEK)).hasMessageContaining("--abandon");
+    }
+
+    @Test
     void anUnreachablePlaceIsNotSet() {
         store.setUnreachable(true);
         assertThatThrownBy(() -> set(WEEK)).hasMessageContaining("the archive /archive is unreachable");

@@ -330,6 +330,7 @@ class CallFuzzTest {
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .add(Horizons.NONE.raised("cookie", 5)::writeTo));
 
+        add(Method.TAKE_OVER_RESTORES, new ByteWriter().i64(5).strings(List.of("shop")));
         add(Method.LIST_FLOORS, home.request().varint(0).varint(0));
         add(Method.FIND_FLOORS, home.request().raw(new byte[12]));
         var floor = new Floor(new Fingerprint(1, 2), 3, List.of(new Floor.Period(3, 4, Floor.State.SUPPRESSED)));

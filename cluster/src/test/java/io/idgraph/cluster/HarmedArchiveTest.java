@@ -73,7 +73,10 @@ class HarmedArchiveTest {
 
         assertThat(verify(target, URL)).anyMatch(flaw -> flaw.contains("removals"));
         assertThat(target.failureOf(shopAt(early))).contains("removals", "--yes");
-        target.restore(withYes(shopAt(early)));
+        assertThat(target.run(withYes(shopAt(early))).results().getFirst().losses())
+                .singleElement()
+                .asString()
+                .contains("removals");
         assertThat(served(target, "shop", PEOPLE)).containsExactly("p1", "p3", "p4", "p5");
     }
 

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored tenant lacks what its source removed later, and differs from it in nothing else. */
 class LaterRemovalsTest {
@@ -69,19 +68,36 @@ class LaterRemovalsTest {
         assertThat(identifiersOf(target, copy)).hasSize(PEOPLE).isEqualTo(identifiersOf(fixture, shop));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "only the log of the restored folder can show that a sweep was called off",
-            withExceptions = AssertionError.class)
-    void aSweepThatWasCalledOffInALaterFolderIsNotFinished() {
-        TenantEntry shop = shopWithOldCookies(1, PEOPLE);
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "1, true", "3, true"})
+    void aSweepThatWasCalledOffInALaterFolderIsNotFinished(int partitions, boolean isSourceLost) {
+        TenantEntry shop = shopWithOldCookies(partitions, PEOPLE);
         long before = fixture.describe(shop).position();
         turnBackupsOff();
         fixture.archive();
         callOffSweep(shop, 300);
 
-        TenantEntry copy = fixture.restore(RestoreRequest.ofOne(URL, "shop", before, "copy", 0));
-        assertThat(identifiersOf(fixture, copy)).hasSameSizeAs(identifiersOf(fixture, shop));
+        RestoreFixture target = isSourceLost ? fixture.elsewhere(new TestCluster(NodeSettings.defaults())) : fixture;
+        TenantEntry copy = target.restore(RestoreRequest.ofOne(URL, "shop", before, "copy", 0));
+
+        Set<String> kept = identifiersOf(fixture, shop);
+        assertThat(identifiersOf(target, copy)).hasSameSizeAs(kept).isEqualTo(kept);
+        target.cluster.world.runFor(ARCHIVING_MILLIS);
+        assertThat(target.tenantsInMemory()).hasSize(isSourceLost ? 1 : 2);
+    }
+
+    @Test
+    void norIsOneThatWasCalledOffSinceALoneSnapshot() {
+        TenantEntry shop = fixture.tenant("shop", 1);
+        cluster.write(
+                "n0", shop, IntStream.range(0, PEOPLE).mapToObj(this::oldVisit).toArray(Event[]::new));
+        fixture.loneSnapshot(shop);
+        callOffSweep(shop, null);
+
+        TenantEntry copy = fixture.restore(RestoreFixture.one("shop", "copy", 0));
+
+        Set<String> kept = identifiersOf(fixture, shop);
+        assertThat(identifiersOf(fixture, copy)).hasSameSizeAs(kept).isEqualTo(kept);
     }
 
     @Test

@@ -105,6 +105,42 @@ class LeftArchiveTest {
     }
 
     @Test
+    void anHeirLeavesItBeforeAnyTenantOpensAndMayRunItsRestoreAgain() {
+        source.cluster.write("n0", source.tenant("large", 3), RestoreFixture.history(0, 2_000));
+        settle(source);
+        RestoreFixture heir = source.elsewhere();
+        moveArchive(heir);
+
+        heir.begin("n2", ALL);
+        while (!heir.exists("shop")) {
+            heir.cluster.world.runFor(5);
+        }
+        heir.cluster.world.machine("n2").kill();
+        heir.cluster.startStopped();
+
+        assertThat(heir.exists("large")).isFalse();
+        assertThat(heir.elsewhere().failureOf(ALL)).contains("--keep-keys");
+        assertThat(heir.failureOf(ALL)).isNull();
+        assertThat(heir.exists("large")).isTrue();
+    }
+
+    @Test
+    void copiesAndEarlierPositionsLackLaterErasuresOnlyOnRequest() {
+        long position = ArchiveScenes.add(source, "shop", "ada");
+        backups(source, service -> service.turnOff(TimeLimit.NONE));
+        ArchiveScenes.erase(source, "shop", "ada");
+        RestoreRequest copy = RestoreFixture.one("shop", "copy", 0);
+
+        RestoreFixture other = source.elsewhere();
+        assertThat(other.failureOf(copy)).contains("erasures", "--yes");
+        assertThat(other.failureOf(ArchiveScenes.shopAt(position))).contains("erasures", "--yes");
+        other.restore(withYes(copy));
+
+        source.restore(copy);
+        assertThat(ArchiveScenes.served(source, "copy", "ada")).isEmpty();
+    }
+
+    @Test
     void aCopyUnderAnotherNameIsNoHeir() {
         RestoreFixture other = source.elsewhere();
         moveArchive(other);

@@ -108,7 +108,8 @@ class SharedArchiveTest {
         RestoreFixture heir = production.elsewhere();
         assertThat(heir.failureOf(RestoreRequest.ofAll(URL))).contains("--keep-keys");
         assertThat(heir.failureOf(one("shop", null, 0))).contains("--keep-keys");
-        heir.restore(one("shop", "copy", 0));
+        assertThat(heir.failureOf(one("shop", "copy", 0))).contains("--yes");
+        heir.restore(ArchiveScenes.withYes(one("shop", "copy", 0)));
         assertThat(workingKeys(heir)).isEmpty();
 
         heir.restore(allOf(0, true));

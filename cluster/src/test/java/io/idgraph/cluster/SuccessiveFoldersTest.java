@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.rpc.TimeLimit;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,58 @@ class SuccessiveFoldersTest {
         RestoreFixture target = isArchived ? second.elsewhere() : second;
         target.restore(one("before", null, 0));
         assertThat(served(target, "before", "ada", "cy")).containsExactly("ada", "cy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoItsErasuresCountForThatCopy(boolean isArchived) {
+        first.restore(one("shop", "before", 0));
+        first.snapshotAll();
+        RestoreFixture second = first.elsewhere();
+        second.restore(one("shop", "before", 0));
+        if (isArchived) {
+            second.archive();
+        }
+        erase(second, "before", "ada");
+
+        long folder = ArchiveScenes.backups(first, service -> service.status(TimeLimit.NONE))
+                .setting()
+                .cluster();
+        RestoreFixture target = isArchived ? second.elsewhere() : second;
+        target.restore(new RestoreRequest(
+                RestoreFixture.URL,
+                "before",
+                RestoreRequest.END,
+                RestoreRequest.END,
+                "rescue",
+                0,
+                folder,
+                false,
+                false));
+        assertThat(served(target, "rescue", "ada")).containsExactly("ada");
+    }
+
+    @Test
+    void consentToALossIsNoneToAnOutageThatHidesTheLastErasures() {
+        first.store().refuse(name -> name.contains("/removals/"));
+        erase(first, "shop", "ada");
+        RestoreFixture second = first.elsewhere();
+
+        String restore = second.begin("n2", ArchiveScenes.withYes(ArchiveScenes.shopAt(early)));
+        second.cluster.world.runUntil(() -> !second.tenantsInMemory().isEmpty(), 10_000);
+        second.store().setUnreachable(true);
+        Set<Integer> firstBuild = second.tenantsInMemory();
+        second.cluster.world.runUntil(
+                () -> {
+                    second.cluster.call("n0", service -> service.restoreProgress(restore, 0));
+                    return !second.tenantsInMemory().equals(firstBuild);
+                },
+                300_000);
+        second.store().setUnreachable(false);
+
+        assertThat(second.await("n0", restore).results().getFirst().error()).contains("unreachable");
+        second.restore(ArchiveScenes.withYes(ArchiveScenes.shopAt(early)));
+        assertThat(served(second, "shop", "ada")).isEmpty();
     }
 
     @Test

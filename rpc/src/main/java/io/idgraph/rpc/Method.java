@@ -85,7 +85,8 @@ public enum Method {
     RANK_TENANTS,
     /** Since level 2. */
     PURGE_NODE,
-    HOLD_ROOM;
+    HOLD_ROOM,
+    TAKE_OVER_RESTORES;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

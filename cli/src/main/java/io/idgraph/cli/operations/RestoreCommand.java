@@ -46,7 +46,7 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Start from a snapshot at or before this position, as when a later one is damaged.")
     private @Nullable Long from;
 
-    @Option(names = "--yes", description = "Take a tenant whose log has a gap or damage as far as that.")
+    @Option(names = "--yes", description = "Accept that a tenant may lack events or erasures.")
     private boolean acceptsLoss;
 
     @Option(names = "--as", paramLabel = "NAME", description = "Give it another name, and none of its keys.")
@@ -124,6 +124,9 @@ public final class RestoreCommand implements Callable<Integer> {
             terminal.say(result.tenant() + ": restored through position " + result.position() + ", with " + keys);
             if (result.loneSnapshot()) {
                 terminal.remark(result.tenant() + " came from a lone snapshot. Send again any erasures made since.");
+            }
+            if (result.acceptedLoss() != null) {
+                terminal.remark(result.tenant() + " needed --yes: " + result.acceptedLoss());
             }
         } else {
             terminal.say(result.tenant() + ": restored earlier, and left as it is");

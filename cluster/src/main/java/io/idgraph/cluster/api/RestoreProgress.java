@@ -1,7 +1,9 @@
 package io.idgraph.cluster.api;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ public record RestoreProgress(
      * @param position the last of its source's log that it has
      * @param keys how many came with it
      * @param isFromLoneSnapshot such a source knows of no later erasure
+     * @param losses those that were accepted
      */
     public record Result(
             String tenant,
@@ -36,7 +39,22 @@ public record RestoreProgress(
             long position,
             int keys,
             boolean isFromLoneSnapshot,
-            @Nullable String error) {
+            @Nullable String error,
+            List<String> losses) {
+        public Result(
+                String tenant,
+                Status status,
+                long position,
+                int keys,
+                boolean isFromLoneSnapshot,
+                @Nullable String error) {
+            this(tenant, status, position, keys, isFromLoneSnapshot, error, List.of());
+        }
+
+        private Result with(List<String> accepted) {
+            return new Result(tenant, status, position, keys, isFromLoneSnapshot, error, accepted);
+        }
+
         static Result read(ByteReader in) {
             return new Result(
                     in.string(),
@@ -58,14 +76,22 @@ public record RestoreProgress(
     }
 
     public static RestoreProgress read(ByteReader in) {
-        return new RestoreProgress(
-                in.bool(), Double.longBitsToDouble(in.i64()), in.optional(ByteReader::string), in.list(Result::read));
+        boolean done = in.bool();
+        double share = Double.longBitsToDouble(in.i64());
+        String error = in.optional(ByteReader::string);
+        List<Result> results = new ArrayList<>(in.list(Result::read));
+        if (in.hasMore()) {
+            results.replaceAll(result -> result.with(in.list(ByteReader::string)));
+        }
+        return new RestoreProgress(done, share, error, results);
     }
 
-    public ByteWriter writeTo(ByteWriter out) {
-        return out.bool(done)
-                .i64(Double.doubleToLongBits(share))
-                .optionalString(error)
-                .list(results, Result::writeTo);
+    /** The losses are left out at the first cluster level. */
+    public ByteWriter writeTo(ByteWriter out, int level) {
+        out.bool(done).i64(Double.doubleToLongBits(share)).optionalString(error).list(results, Result::writeTo);
+        if (level >= Levels.SECOND) {
+            results.forEach(result -> out.strings(result.losses()));
+        }
+        return out;
     }
 }

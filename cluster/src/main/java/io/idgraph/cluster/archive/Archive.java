@@ -112,10 +112,12 @@ public final class Archive {
         });
     }
 
-    /** Whether it is a directory with nothing in it, as one that is not mounted is. */
+    /** Whether it is a directory with nothing of an archive in it, as one that is not mounted is. */
     public CompletableFuture<Boolean> isBare() {
         return store.canBeUnmounted()
-                ? explained(store.list("")).thenApply(List::isEmpty)
+                ? explained(store.list(""))
+                        .thenApply(children ->
+                                ArchivePaths.numbersAmong(children).isEmpty() && !children.contains(ArchivePaths.ERAS))
                 : CompletableFuture.completedFuture(false);
     }
 

@@ -10,10 +10,14 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * eras/ERA                                   claimed by a restore before it serves
+ * eras/forks/CLUSTER-OBJECTS-ERA             the tenants that it made from a folder with that many log objects
  * CLUSTER/claim                              written by `backup set`
  * CLUSTER/closed                             the cluster went on without this archive
  * CLUSTER/succeeded                          so did one that was restored from it. A running cluster deletes this
+ *     ...-CLUSTER                            the folder of that one in its own archive, if it had one at the restore
  * CLUSTER/damage                             what a check found
+ * CLUSTER/extents/OBJECTS-NONCE              how many log objects each shard has written. Each replaces the one before
+ * CLUSTER/extents/kept                       there has been one, so there must be one
  * CLUSTER/rivals/CLUSTER                     a later cluster that began while this one was still writing
  * CLUSTER/registers/VERSION-COPY             tenants' names, keys and revocations, at a version of the catalog
  * CLUSTER/removals/LINEAGE/POSITION-KIND-NONCE  a tenant's horizons, and the floors that changed up to a position
@@ -25,6 +29,7 @@ import java.util.regex.Pattern;
  */
 public final class ArchivePaths {
     public static final String ERAS = "eras/";
+    static final String FORKS = ERAS + "forks/";
 
     private static final Pattern NUMBER = Pattern.compile("[0-9a-f]{16}/?");
 
@@ -55,6 +60,15 @@ public final class ArchivePaths {
 
     public static String succeeded(long cluster) {
         return number(cluster) + "/succeeded";
+    }
+
+    /** @param heir 0 if it has no folder anywhere */
+    public static String succeeded(long cluster, long heir) {
+        return succeeded(cluster) + (heir == 0 ? "" : "-" + number(heir));
+    }
+
+    static String extents(long cluster) {
+        return number(cluster) + "/extents/";
     }
 
     public static String damage(long cluster) {

@@ -29,6 +29,16 @@ public record LogExtent(SortedMap<Integer, Long> objects) {
                 (shard, to) -> to.varint(shard.getKey()).varint(shard.getValue()));
     }
 
+    public long total() {
+        return objects.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public LogExtent raisedTo(LogExtent other) {
+        SortedMap<Integer, Long> raised = new TreeMap<>(objects);
+        other.objects.forEach((shard, count) -> raised.merge(shard, count, Math::max));
+        return new LogExtent(raised);
+    }
+
     public long objectsOf(int shard) {
         return objects.getOrDefault(shard, 0L);
     }

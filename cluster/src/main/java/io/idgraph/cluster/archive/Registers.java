@@ -37,7 +37,7 @@ public final class Registers {
     private final SortedMap<Long, Register> byCluster = new TreeMap<>();
     private final Set<TenantFolder> folders = new HashSet<>();
     private final Set<Long> closed = new HashSet<>();
-    private final Set<Long> succeeded = new HashSet<>();
+    private final Map<Long, List<String>> heirsMarks = new HashMap<>();
     private final SortedSet<Long> withLog = new TreeSet<>();
 
     /** By the root of their lineage. */
@@ -93,6 +93,19 @@ public final class Registers {
         return List.copyOf(sources.keySet());
     }
 
+    /** As {@link #find} among all clusters, whether or not they were rivals. */
+    public List<Source> named(String name) {
+        return Collections.unmodifiableList(sources.getOrDefault(name, List.of()));
+    }
+
+    /** For the heir that writes to this folder of another archive. It knows what it has done since it left this one. */
+    public Registers asSeenByHeir(long heir) {
+        if (heir != 0) {
+            heirsMarks.forEach((cluster, marks) -> marks.remove(ArchivePaths.succeeded(cluster, heir)));
+        }
+        return this;
+    }
+
     /**
      * The tenants of this name, that of the latest cluster first. A cluster that has only just begun may have no snapshot
      * yet, so take the first that has one.
@@ -127,7 +140,8 @@ public final class Registers {
 
     /** Whether the cluster, or one that was restored from it, went on without this archive. */
     public boolean wasLeft(long cluster) {
-        return closed.contains(cluster) || succeeded.contains(cluster);
+        return closed.contains(cluster)
+                || !heirsMarks.getOrDefault(cluster, List.of()).isEmpty();
     }
 
     /** Whether this cluster, the latest one, or one that was restored from either went on without this archive. */
@@ -207,7 +221,7 @@ public final class Registers {
         LongPredicate counts = countsFor(cluster).or(other -> other == cluster);
         Stream<TenantFolder> own = byCluster.keySet().stream().map(other -> new TenantFolder(other, lineage.id()));
         Stream<TenantFolder> namesakes = listed.getOrDefault(lineage.root(), List.of()).stream()
-                .filter(other -> other.name().equals(name))
+                .filter(other -> other.name().equals(name) && sharesName(other.lineage(), name, lineage))
                 .map(other -> new TenantFolder(other.cluster(), other.lineage().id()));
         return Stream.concat(own, namesakes)
                 .filter(folder -> counts.test(folder.cluster()))
@@ -251,14 +265,16 @@ public final class Registers {
      * given the same name are strangers. If that forebear's folder is gone, the deleted one's later forebears tell.
      */
     public boolean isOfSibling(Deletion deletion, String name, TenantLineage lineage) {
-        if (!deletion.isOfNamesake(name, lineage)) {
-            return false;
-        }
-        if (lineage.descendsFrom(deletion.lineage().id())) {
+        return deletion.isOfNamesake(name, lineage) && sharesName(deletion.lineage(), name, lineage);
+    }
+
+    /** The same for a living namesake. */
+    public boolean sharesName(TenantLineage namesake, String name, TenantLineage lineage) {
+        if (lineage.descendsFrom(namesake.id())) {
             return true;
         }
         String inherited = name;
-        for (long forebear : deletion.lineage().ancestors()) {
+        for (long forebear : namesake.ancestors()) {
             inherited = nameOf(lineage.root(), forebear).orElse(inherited);
             if (lineage.descendsFrom(forebear)) {
                 break;
@@ -329,13 +345,12 @@ public final class Registers {
                 .thenCompose(_ -> archive.list(folder))
                 .thenApply(children -> children.stream().map(folder::concat).toList())
                 .thenCompose(names -> {
-                    Map.of(
-                                    ArchivePaths.closed(cluster),
-                                    closed,
-                                    ArchivePaths.succeeded(cluster),
-                                    succeeded,
-                                    ArchivePaths.logs(cluster),
-                                    withLog)
+                    heirsMarks.put(
+                            cluster,
+                            names.stream()
+                                    .filter(name -> name.startsWith(ArchivePaths.succeeded(cluster)))
+                                    .collect(Collectors.toCollection(ArrayList::new)));
+                    Map.of(ArchivePaths.closed(cluster), closed, ArchivePaths.logs(cluster), withLog)
                             .forEach((name, having) -> {
                                 if (names.contains(name)) {
                                     having.add(cluster);

@@ -8,7 +8,10 @@ import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.ServiceException;
+import java.util.concurrent.CompletableFuture;
 
 /** What the parts of this package use of their node. */
 public record BackupContext(
@@ -26,6 +29,20 @@ public record BackupContext(
 
     SnapshotId newSnapshotId(long cluster, TenantEntry tenant) {
         return SnapshotId.begin(cluster, tenant.lineage().id(), directory.lateMillis(), loop.random());
+    }
+
+    /** Whether the cluster still writes to this folder. A leader that was paused does not know without asking. */
+    CompletableFuture<Boolean> isInUse(long cluster) {
+        return directory.refresh(deadline()).thenApply(_ -> catalog().setting().cluster() == cluster);
+    }
+
+    /** Comes between judging what has expired and deleting it, since the operator may have raised the time. */
+    CompletableFuture<Void> requireInForce(long cluster, Retention retention) {
+        return isInUse(cluster).thenAccept(isInUse -> {
+            if (!isInUse || catalog().setting().keepMillis() > retention.keepMillis()) {
+                throw new ServiceException(Failure.UNAVAILABLE, "the backup setting has changed");
+            }
+        });
     }
 
     long deadline() {

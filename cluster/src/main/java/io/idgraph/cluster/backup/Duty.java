@@ -30,6 +30,7 @@ final class Duty {
     private final RegisterKeeper register;
     private final BarKeeper bars;
     private final EraKeeper eras;
+    private final ExtentKeeper extents;
     private final LogSurvey survey;
     private final SnapshotSchedule schedule;
     private final LogPruner pruner;
@@ -43,6 +44,7 @@ final class Duty {
         register = new RegisterKeeper(context, destination);
         bars = new BarKeeper(context, destination);
         eras = new EraKeeper(destination.archive());
+        extents = new ExtentKeeper(context, destination);
         survey = new LogSurvey(context, destination.cluster());
         schedule = new SnapshotSchedule(context, destination, findings);
         pruner = new LogPruner(context, destination, schedule);
@@ -60,6 +62,7 @@ final class Duty {
             Futures.detach(survey.refresh().thenRun(() -> {
                 bars.update(survey);
                 eras.update(survey.highestPosition());
+                extents.update(survey.extent());
             }));
         }
         if (now >= roundAt) {
@@ -131,6 +134,7 @@ final class Duty {
         harmedLineages.stream()
                 .flatMap(lineage -> Stream.ofNullable(schedule.find(lineage)))
                 .forEach(TenantBackup::startAnew);
+        extents.checkSoon();
         return flaws.isEmpty() ? findings.clear() : findings.add(flaws.getFirst());
     }
 

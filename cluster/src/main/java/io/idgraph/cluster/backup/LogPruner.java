@@ -69,7 +69,8 @@ final class LogPruner {
         nextAt = Long.MAX_VALUE;
         long before = neededFrom - retention.marginMillis();
         var datesLeft = new LongSummaryStatistics();
-        CompletableFuture<Void> pass = LogObjectName.shards(archive, cluster)
+        CompletableFuture<Void> pass = context.requireInForce(cluster, retention)
+                .thenCompose(_ -> LogObjectName.shards(archive, cluster))
                 .thenCompose(shards -> Sweep.over(
                         shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis(), datesLeft)))
                 .thenCompose(_ -> pruneGone(retention))

@@ -168,8 +168,15 @@ final class RegisterKeeper {
                         all.stream()
                                 .filter(other -> other > cluster && !rivals.contains(other))
                                 .toList(),
-                        other -> archive.put(
-                                        ArchivePaths.rivals(cluster) + ArchivePaths.number(other), new ByteWriter())
-                                .thenRun(() -> rivals.add(other))));
+                        this::noteRival));
+    }
+
+    /** If the cluster has left this folder, the later one may be its own. */
+    private CompletableFuture<Void> noteRival(long other) {
+        return context.isInUse(cluster)
+                .thenCompose(isInUse -> isInUse
+                        ? archive.put(ArchivePaths.rivals(cluster) + ArchivePaths.number(other), new ByteWriter())
+                                .thenRun(() -> rivals.add(other))
+                        : CompletableFuture.completedFuture(null));
     }
 }

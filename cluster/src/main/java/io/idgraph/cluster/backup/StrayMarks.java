@@ -4,13 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes back the marks which say that a folder has been left, while its cluster still writes there. */
 final class StrayMarks {
-    private static final long REFRESH_MILLIS = 3_000;
+
     private static final long RETRY_MILLIS = 5_000;
 
     private final BackupContext context;
@@ -29,14 +31,20 @@ final class StrayMarks {
         String folder = ArchivePaths.number(cluster) + "/";
         return archive.list(folder)
                 .thenApply(children -> children.stream().map(folder::concat).toList())
-                .thenCompose(names -> denySuccession(names.contains(ArchivePaths.succeeded(cluster)))
-                        .thenCompose(_ -> reopen(names.contains(ArchivePaths.closed(cluster)))))
+                .thenCompose(names ->
+                        denySuccession(names).thenCompose(_ -> reopen(names.contains(ArchivePaths.closed(cluster)))))
                 .exceptionally(Futures.fallingBackTo(() -> null));
     }
 
     /** Whoever took itself for this running cluster's heir was a drill. */
-    private CompletableFuture<Void> denySuccession(boolean isMarked) {
-        return isMarked ? archive.delete(ArchivePaths.succeeded(cluster)) : completedFuture(null);
+    private CompletableFuture<Void> denySuccession(List<String> names) {
+        List<String> marks = names.stream()
+                .filter(name -> name.startsWith(ArchivePaths.succeeded(cluster)))
+                .toList();
+        return Sweep.over(
+                marks,
+                mark -> context.isInUse(cluster)
+                        .thenCompose(isInUse -> isInUse ? archive.delete(mark) : completedFuture(null)));
     }
 
     /** {@link Leaving} marks before it changes the setting, so only a mark that is seen twice is of a command that failed. */
@@ -46,7 +54,7 @@ final class StrayMarks {
         if (!isStray) {
             return completedFuture(null);
         }
-        return isInUse()
+        return context.isInUse(cluster)
                 .thenCompose(isInUse -> isInUse
                         ? archive.delete(ArchivePaths.closed(cluster)).whenComplete((_, _) -> closeIfLeft())
                         : completedFuture(null));
@@ -54,7 +62,7 @@ final class StrayMarks {
 
     /** The command may have been repeated during the delete. */
     private void closeIfLeft() {
-        CompletableFuture<Boolean> closing = isInUse()
+        CompletableFuture<Boolean> closing = context.isInUse(cluster)
                 .thenCompose(isInUse -> isInUse
                         ? completedFuture(false)
                         : archive.create(ArchivePaths.closed(cluster), new ByteWriter()));
@@ -63,11 +71,5 @@ final class StrayMarks {
                 context.loop().schedule(RETRY_MILLIS, this::closeIfLeft);
             }
         });
-    }
-
-    private CompletableFuture<Boolean> isInUse() {
-        return context.directory()
-                .refresh(context.loop().millis() + REFRESH_MILLIS)
-                .thenApply(_ -> context.catalog().setting().cluster() == cluster);
     }
 }

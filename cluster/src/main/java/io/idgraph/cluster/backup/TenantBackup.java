@@ -254,15 +254,17 @@ final class TenantBackup {
             List<SavedSnapshot> expired = expired(found, retention);
             return expired.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : replace(expired, found.saved().get(expired.size()), files);
+                    : replace(expired, found.saved().get(expired.size()), files, retention);
         });
     }
 
     /** Older snapshots go only once the one that replaces them has been read back whole. */
-    private CompletableFuture<Void> replace(List<SavedSnapshot> expired, SavedSnapshot base, SnapshotFiles files) {
+    private CompletableFuture<Void> replace(
+            List<SavedSnapshot> expired, SavedSnapshot base, SnapshotFiles files, Retention retention) {
         return files.flawOf(base).thenCompose(flaw -> {
             if (flaw.isEmpty()) {
-                return Sweep.over(expired, 1, files::delete);
+                return context.requireInForce(cluster, retention)
+                        .thenCompose(_ -> Sweep.over(expired, 1, files::delete));
             }
             damaged.add(base.id());
             needsNewStart = true;

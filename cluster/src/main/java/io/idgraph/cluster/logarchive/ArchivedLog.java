@@ -1,6 +1,8 @@
 package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.cluster.archive.ArchivedExtent;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.HistoryRecord;
@@ -27,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -51,8 +54,16 @@ public final class ArchivedLog {
         }
     }
 
-    /** An object that is missing or damaged. Nothing says whose records it held. */
-    private record Hole(long millis, String cause) {}
+    /**
+     * An object that is missing or damaged. Nothing says whose records it held.
+     *
+     * @param mayFollow false for a snapshot before which it is known to have been written
+     */
+    private record Hole(long millis, String cause, Predicate<Start> mayFollow) {
+        Hole(long millis, String cause, int shard, long sequence) {
+            this(millis, cause, start -> start.logBefore().objectsOf(shard) <= sequence);
+        }
+    }
 
     private final Patience patience;
     private final Archive archive;
@@ -62,6 +73,7 @@ public final class ArchivedLog {
 
     private final List<Hole> holes = new ArrayList<>();
     private long gatheredBytes;
+    private final SortedMap<Integer, Long> listed = new TreeMap<>();
 
     private ArchivedLog(Loop loop, ScratchFile scratch, Archive archive) {
         patience = new Patience(loop, PATIENCE_MILLIS);
@@ -74,7 +86,9 @@ public final class ArchivedLog {
             Loop loop, ScratchFile scratch, Archive archive, long cluster, Collection<Start> starts) {
         var log = new ArchivedLog(loop, scratch, archive);
         starts.forEach(start -> log.tenants.put(start.lineage(), log.new Gatherer(start)));
-        return log.namesSince(cluster, starts)
+        return log.recordedExtent(cluster)
+                .thenCompose(recorded ->
+                        log.namesSince(cluster, starts).whenComplete((_, _) -> log.noteMissingEnds(cluster, recorded)))
                 .thenCompose(log::sortAll)
                 .thenApply(_ -> log)
                 .whenComplete((_, thrown) -> Optional.ofNullable(thrown).ifPresent(_ -> log.close()));
@@ -93,15 +107,42 @@ public final class ArchivedLog {
         return new RunSearch(start, tenant.pieces).find().thenApply(run -> {
             long lastHeardAt = Math.max(tenant.start.millis(), run.millis());
             return holes.stream()
-                    .filter(hole -> hole.millis() >= lastHeardAt)
+                    .filter(hole ->
+                            hole.millis() >= lastHeardAt && hole.mayFollow().test(tenant.start))
                     .min(Comparator.comparingLong(Hole::millis))
                     .map(hole -> run.endedBy(hole.cause()))
                     .orElse(run);
         });
     }
 
+    /** How many objects the shards had written when it was read. */
+    public long objects() {
+        return new LogExtent(listed).total();
+    }
+
     public void close() {
         spool.close();
+    }
+
+    /** It is read before the log is listed, since a running cluster adds to both. */
+    private CompletableFuture<LogExtent> recordedExtent(long cluster) {
+        CompletableFuture<LogExtent> recorded = patience.with(new ArchivedExtent(archive, cluster)::fetch);
+        return Archive.flawIn(recorded).thenApply(flaw -> {
+            flaw.ifPresent(cause -> holes.add(
+                    new Hole(Long.MAX_VALUE, cause + ", and the newest log objects may be lost too", _ -> true)));
+            return flaw.isEmpty() ? recorded.join() : LogExtent.UNKNOWN;
+        });
+    }
+
+    private void noteMissingEnds(long cluster, LogExtent recorded) {
+        recorded.objects().forEach((shard, written) -> {
+            long missing = written - listed.getOrDefault(shard, 0L);
+            if (missing > 0) {
+                String cause = "the archive " + archive.url() + " lacks the newest " + missing + " of the objects in "
+                        + ArchivePaths.log(cluster, shard);
+                holes.add(new Hole(Long.MAX_VALUE, cause, shard, written - 1));
+            }
+        });
     }
 
     private CompletableFuture<List<LogObjectName>> namesSince(long cluster, Collection<Start> starts) {
@@ -112,6 +153,7 @@ public final class ArchivedLog {
                         shard -> patience.with(() -> LogObjectName.list(archive, cluster, shard))
                                 .thenAccept(names -> {
                                     noteMissing(names);
+                                    listed.put(shard, LogObjectName.countOf(names));
                                     wanted.addAll(after(starts, shard, names));
                                 })))
                 .thenApply(_ -> wanted.stream()
@@ -130,7 +172,8 @@ public final class ArchivedLog {
 
     private void noteMissing(List<LogObjectName> ofShard) {
         LogObjectName.afterMissing(ofShard)
-                .forEach(name -> holes.add(new Hole(name.millis() - 1, name.lackOfPredecessorIn(archive))));
+                .forEach(name -> holes.add(new Hole(
+                        name.millis() - 1, name.lackOfPredecessorIn(archive), name.shard(), name.sequence() - 1)));
     }
 
     /** Objects are fetched ahead, and sorted in their order, which keeps the pieces few. */
@@ -140,8 +183,10 @@ public final class ArchivedLog {
         return Sweep.over(names, 1, name -> {
                     while (fetches.size() < FETCHES_AT_ONCE && unfetched.hasNext()) {
                         LogObjectName next = unfetched.next();
-                        fetches.add(patience.with(() ->
-                                fetch(archive, next, cause -> holes.add(new Hole(next.millis(), cause)))));
+                        fetches.add(patience.with(() -> fetch(
+                                archive,
+                                next,
+                                cause -> holes.add(new Hole(next.millis(), cause, next.shard(), next.sequence())))));
                     }
                     return fetches.remove().thenCompose(found -> {
                         found.ifPresent(object -> sort(object, name.millis()));

@@ -175,10 +175,7 @@ public final class LogArchiver {
 
         private CompletableFuture<Void> countObjects(Archives.Destination destination) {
             return LogObjectName.list(destination.archive(), destination.cluster(), shard.id())
-                    .thenApply(names -> names.stream()
-                            .mapToLong(name -> name.sequence() + 1)
-                            .max()
-                            .orElse(0))
+                    .thenApply(LogObjectName::countOf)
                     .thenCompose(objects ->
                             shard.propose(new ArchiveMarks.Update(destination.cluster(), objects, true, List.of())));
         }

@@ -2,6 +2,7 @@ package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -47,6 +49,20 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
                 .thenApply(children -> ArchivePaths.numbersAmong(children).stream()
                         .map(Long::intValue)
                         .toList());
+    }
+
+    /** How many objects the shard that has these has written. */
+    public static long countOf(List<LogObjectName> ofShard) {
+        return ofShard.stream().mapToLong(name -> name.sequence + 1).max().orElse(0);
+    }
+
+    /** The same for all shards together. */
+    public static CompletableFuture<Long> count(Archive archive, long cluster) {
+        var total = new LongAdder();
+        return shards(archive, cluster)
+                .thenCompose(shards -> Sweep.over(
+                        shards, shard -> list(archive, cluster, shard).thenAccept(names -> total.add(countOf(names)))))
+                .thenApply(_ -> total.sum());
     }
 
     /** Those of a shard's objects that follow a missing one. The oldest are pruned, so only one between two others can be missed. */

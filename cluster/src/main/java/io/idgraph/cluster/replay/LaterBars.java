@@ -11,11 +11,21 @@ import java.util.function.Function;
  *
  * @param sources oldest first
  * @param log may go on past that position
- * @param wentOnPastLog then the log cannot show that a sweep stayed called off, and every horizon counts in full
+ * @param wentOnPastLog then only a witness can show that a sweep stayed called off. Without one, every horizon counts in full
  * @param nowMillis by the cluster's clock
  */
-public record LaterBars(long after, List<Source> sources, LogSource log, boolean wentOnPastLog, long nowMillis) {
+public record LaterBars(
+        long after,
+        List<Source> sources,
+        LogSource log,
+        boolean wentOnPastLog,
+        long nowMillis,
+        List<Witness> witnesses) {
     public static final LaterBars NONE = new LaterBars(0, List.of(), LogSource.NONE, false, 0);
+
+    public LaterBars(long after, List<Source> sources, LogSource log, boolean wentOnPastLog, long nowMillis) {
+        this(after, sources, log, wentOnPastLog, nowMillis, List.of());
+    }
 
     /** Hands over its pages one at a time, oldest first. */
     public interface Source {

@@ -15,17 +15,19 @@ import java.util.stream.Stream;
 
 /**
  * What has expired in a tenant, by the end of its log. A horizon says that only while the policy stands by it: a longer
- * expiry ends the sweep, and leaves the horizon where it was. Only the log's entries tell what went below such a
- * withdrawn horizon.
+ * expiry ends the sweep, and leaves the horizon where it was. Only the log's entries, or a {@link Witness}, tell
+ * what went below such a withdrawn horizon.
  */
 final class LaterExpiry {
     private final long nowMillis;
+    private final LaterBars later;
     private Horizons logged;
     private Horizons ofPolicy;
 
     /** Takes the stand-in's own horizons and policy. */
-    LaterExpiry(Horizons horizons, Policy policy, long nowMillis) {
-        this.nowMillis = nowMillis;
+    LaterExpiry(Horizons horizons, Policy policy, LaterBars later) {
+        this.later = later;
+        nowMillis = later.nowMillis();
         logged = horizons;
         ofPolicy = SweepSearch.horizonsAt(policy, nowMillis);
     }
@@ -49,19 +51,32 @@ final class LaterExpiry {
         return batch.build();
     }
 
-    /** A horizon that the log does not reach is of a later policy, and counts in full. */
+    /** A horizon that neither the log nor a witness reaches is of a later policy, and counts in full. */
     Horizons toSweep(Horizons ofRemovals) {
+        if (later.wentOnPastLog() && later.witnesses().isEmpty()) {
+            return ofRemovals;
+        }
+        Horizons reached = later.witnesses().stream().map(Witness::horizons).reduce(logged, Horizons::raisedTo);
         Horizons wanted = Horizons.NONE;
         for (Map.Entry<String, Long> horizon : ofRemovals.byType().entrySet()) {
             String type = horizon.getKey();
             long ts = horizon.getValue();
-            wanted = wanted.raised(type, ts > of(logged, type) ? ts : Math.min(ts, of(ofPolicy, type)));
+            wanted = wanted.raised(type, ts > of(reached, type) ? ts : Math.min(ts, standing(type)));
         }
         return wanted;
     }
 
     private boolean isWithdrawn(String type) {
-        return of(logged, type) > of(ofPolicy, type);
+        return of(logged, type) > Math.min(of(ofPolicy, type), standing(type));
+    }
+
+    /** The highest horizon that a last policy stands by. */
+    private long standing(String type) {
+        boolean isLogOutdated = later.wentOnPastLog() && !later.witnesses().isEmpty();
+        return later.witnesses().stream()
+                .mapToLong(witness -> Math.min(
+                        of(witness.horizons(), type), of(SweepSearch.horizonsAt(witness.policy(), nowMillis), type)))
+                .reduce(isLogOutdated ? Marks.NONE : Math.min(of(logged, type), of(ofPolicy, type)), Math::max);
     }
 
     private static long of(Horizons horizons, String type) {

@@ -14,6 +14,7 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.BarsPage;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
@@ -83,16 +84,21 @@ public record Replay(Loop loop, GroupCalls groups) {
             return CompletableFuture.completedFuture(null);
         }
         return followExpiry(standIn, later, policy)
-                .thenCompose(expiry -> removeBeyond(Horizons.NONE, standIn, later, expiry));
+                .thenCompose(expiry -> Sweep.over(
+                                later.witnesses(),
+                                1,
+                                witness -> sweep(standIn, witness.withdrawnAt(later.nowMillis()), witness.tenant()))
+                        .thenCompose(_ -> removeBeyond(Horizons.NONE, standIn, later, expiry)));
     }
 
     private CompletableFuture<Void> removeBeyond(
             Horizons swept, TenantEntry standIn, LaterBars later, LaterExpiry expiry) {
         return bar(standIn, later).thenCompose(highest -> {
-            Horizons wanted = swept.raisedTo(later.wentOnPastLog() ? highest : expiry.toSweep(highest));
+            Horizons wanted = swept.raisedTo(expiry.toSweep(highest));
             return wanted.equals(swept)
                     ? CompletableFuture.completedFuture(null)
-                    : sweep(standIn, wanted).thenCompose(_ -> removeBeyond(wanted, standIn, later, expiry));
+                    : sweep(standIn, wanted, StandIns.NO_TENANT)
+                            .thenCompose(_ -> removeBeyond(wanted, standIn, later, expiry));
         });
     }
 
@@ -100,7 +106,7 @@ public record Replay(Loop loop, GroupCalls groups) {
     private CompletableFuture<LaterExpiry> followExpiry(TenantEntry standIn, LaterBars later, Policy policy) {
         var log = new LaterLog(loop, later.log(), later.after());
         return barsOf(standIn, 0, Keys.END).thenCompose(own -> {
-            var expiry = new LaterExpiry(own.bars().horizons(), policy, later.nowMillis());
+            var expiry = new LaterExpiry(own.bars().horizons(), policy, later);
             return log.forEach(entries -> {
                         expiry.follow(entries);
                         return CompletableFuture.completedFuture(null);
@@ -148,12 +154,16 @@ public record Replay(Loop loop, GroupCalls groups) {
                 .thenApply(_ -> highest[0]);
     }
 
-    private CompletableFuture<Void> sweep(TenantEntry standIn, Horizons horizons) {
+    private CompletableFuture<Void> sweep(TenantEntry standIn, Horizons horizons, int witness) {
         return horizons.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : call(standIn, Method.SWEEP_STAND_IN, (home, ref) -> new SweepStandIn(home, ref, horizons).encode())
-                        .thenCompose(isDone ->
-                                isDone.bool() ? CompletableFuture.completedFuture(null) : sweep(standIn, horizons));
+                : call(
+                                standIn,
+                                Method.SWEEP_STAND_IN,
+                                (home, ref) -> new SweepStandIn(home, ref, horizons, witness).encode())
+                        .thenCompose(isDone -> isDone.bool()
+                                ? CompletableFuture.completedFuture(null)
+                                : sweep(standIn, horizons, witness));
     }
 
     /** The entry that ends the leap of a stand-in that may take the name. */

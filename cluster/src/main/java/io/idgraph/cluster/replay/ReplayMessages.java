@@ -2,6 +2,7 @@ package io.idgraph.cluster.replay;
 
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.StandIns;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.wire.ByteReader;
@@ -54,13 +55,20 @@ final class ReplayMessages {
         }
     }
 
-    record SweepStandIn(int shard, TenantRef standIn, Horizons horizons) {
+    /** @param witness the tenant whose identifiers are spared, if any. Since the second cluster level */
+    record SweepStandIn(int shard, TenantRef standIn, Horizons horizons, int witness) {
         static SweepStandIn read(ByteReader in) {
-            return new SweepStandIn(in.smallVarint(), TenantRef.read(in), Horizons.read(in));
+            return new SweepStandIn(
+                    in.smallVarint(),
+                    TenantRef.read(in),
+                    Horizons.read(in),
+                    in.hasMore() ? in.smallVarint() : StandIns.NO_TENANT);
         }
 
         ByteWriter encode() {
-            return new ByteWriter().varint(shard).add(standIn::writeTo).add(horizons::writeTo);
+            ByteWriter out =
+                    new ByteWriter().varint(shard).add(standIn::writeTo).add(horizons::writeTo);
+            return witness == StandIns.NO_TENANT ? out : out.varint(witness);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.replay;
 
 import io.idgraph.cluster.api.Editions;
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.epoch.LoneEpochs;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The side of a {@link Replay} that the stand-in's home serves. It takes the place of a sequencer: it spreads the stand-in
@@ -50,8 +52,8 @@ public final class Replayer {
         this.shards = shards;
     }
 
-    public void serve(Calls calls) {
-        new StandInSweeps(context, shards).serve(calls);
+    public void serve(Calls calls, Supplier<IdentityService> service) {
+        new StandInSweeps(context, shards, service).serve(calls);
         calls.serve(Method.REPLAY_RECORDS, (_, in) -> {
             var request = ReplayRecords.read(in);
             var call = new Call(shards.leader(request.shard()), request.standIn(), request.slices());

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.replay;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.epoch.LoneEpochs;
@@ -14,9 +15,12 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.StandIns;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.state.Home;
@@ -33,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Removes what later floors and horizons cover in a restored tenant, before it opens. A sweep goes on between the calls that ask for
@@ -40,13 +45,16 @@ import java.util.function.Function;
  */
 final class StandInSweeps {
     private static final long MILLIS_PER_CALL = 2_000;
+    private static final long WITNESS_MILLIS = 10_000;
 
     private final LeaderContext context;
     private final Shards shards;
-    private final Map<Integer, Sweep> byStandIn = new HashMap<>();
+    private final Supplier<IdentityService> service;
+    private final Map<SweepStandIn, Sweep> byRequest = new HashMap<>();
     private final Map<Integer, CompletableFuture<Void>> lastTurns = new HashMap<>();
 
-    StandInSweeps(LeaderContext context, Shards shards) {
+    StandInSweeps(LeaderContext context, Shards shards, Supplier<IdentityService> service) {
+        this.service = service;
         this.context = context;
         this.shards = shards;
     }
@@ -69,13 +77,16 @@ final class StandInSweeps {
             TenantRef standIn = request.standIn();
             Horizons horizons = request.horizons();
             return latest(shard, standIn).thenCompose(tenant -> {
-                byStandIn.keySet().removeIf(id -> context.directory().cachedTenant(id) == null);
-                Sweep sweep = byStandIn.get(standIn.id());
+                byRequest
+                        .keySet()
+                        .removeIf(asked ->
+                                context.directory().cachedTenant(asked.standIn().id()) == null);
+                Sweep sweep = byRequest.get(request);
                 if (sweep == null) {
                     var search =
                             new SweepSearch(tenant.ownership().require().rules().policy(), horizons, 0);
-                    sweep = new Sweep(new Log(shard, standIn), search);
-                    byStandIn.put(standIn.id(), sweep);
+                    sweep = new Sweep(request, new Log(shard, standIn), search);
+                    byRequest.put(request, sweep);
                     sweep.step();
                 }
                 return await(sweep);
@@ -88,7 +99,7 @@ final class StandInSweeps {
         Futures.forward(sweep.ended, waited);
         return waited.whenComplete((_, _) -> {
                     if (sweep.ended.isDone()) {
-                        byStandIn.remove(sweep.log.standIn.id(), sweep);
+                        byRequest.remove(sweep.request, sweep);
                     }
                 })
                 .thenApply(_ -> new ByteWriter().bool(sweep.ended.isDone()));
@@ -99,24 +110,43 @@ final class StandInSweeps {
     }
 
     private final class Sweep {
+        private final SweepStandIn request;
         private final Log log;
         private final SweepSearch search;
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-        Sweep(Log log, SweepSearch search) {
+        Sweep(SweepStandIn request, Log log, SweepSearch search) {
+            this.request = request;
             this.log = log;
             this.search = search;
         }
 
         void step() {
-            Futures.whenDone(log.extend(tenant -> log.find(tenant, search)), (_, thrown) -> {
-                if (thrown != null) {
-                    ended.completeExceptionally(thrown);
-                } else if (search.isDone()) {
-                    ended.complete(null);
-                } else {
-                    context.loop().execute(this::step);
-                }
+            Futures.whenDone(
+                    log.extend(tenant -> log.find(tenant, search).thenCompose(this::withoutSurvivors)), (_, thrown) -> {
+                        if (thrown != null) {
+                            ended.completeExceptionally(thrown);
+                        } else if (search.isDone()) {
+                            ended.complete(null);
+                        } else {
+                            context.loop().execute(this::step);
+                        }
+                    });
+        }
+
+        private CompletableFuture<EventBatch> withoutSurvivors(EventBatch expiries) {
+            if (request.witness() == StandIns.NO_TENANT) {
+                return CompletableFuture.completedFuture(expiries);
+            }
+            return new Patience(context.loop(), WITNESS_MILLIS).with(() -> {
+                TenantEntry witness = context.directory().cachedTenant(request.witness());
+                return witness == null
+                        ? context.directory()
+                                .refresh(context.deadline())
+                                .thenCompose(_ -> ServiceException.failed(
+                                        Failure.UNAVAILABLE,
+                                        "its source was deleted or recovered meanwhile; try again"))
+                        : Witness.withoutSurvivors(expiries, service.get(), witness);
             });
         }
     }

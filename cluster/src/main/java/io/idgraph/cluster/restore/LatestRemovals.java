@@ -6,7 +6,6 @@ import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.replay.LaterLog;
 import io.idgraph.cluster.replay.Replay;
@@ -51,19 +50,10 @@ record LatestRemovals(RestoreJob.Tools tools, Patience patience, Origin origin, 
 
     /** Past a gap, or in a later folder, nothing shows whether a snapshot has such removals. */
     private CompletableFuture<List<Bars>> alongOwnLog(long after) {
-        return origin.search().newest().thenCompose(newest -> {
-            Base base = newest.base();
-            return ArchivedLog.load(
-                            tools.context().loop(),
-                            tools.scratch(),
-                            origin.search().archive(),
-                            base.cluster(),
-                            List.of(base.start()))
-                    .thenCompose(log -> log.runOf(base.lineage().id())
-                            .thenCompose(run ->
-                                    run.end() > after ? read(newest, run, after) : completedFuture(List.<Bars>of()))
-                            .whenComplete((_, _) -> log.close()));
-        });
+        return origin.search()
+                .newest()
+                .thenCompose(newest -> newest.withOwnLog(
+                        tools, run -> run.end() > after ? read(newest, run, after) : completedFuture(List.<Bars>of())));
     }
 
     private CompletableFuture<List<Bars>> read(Origin newest, ArchivedRun run, long after) {

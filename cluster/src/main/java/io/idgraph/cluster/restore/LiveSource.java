@@ -14,16 +14,21 @@ import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
  * The removals of a restore's source that lives on in this cluster, as far as the archive lacks them.
  *
  * @param archived the folders that the restore applies first
- * @param isOptional whether the operator accepts a copy without them, should the home not answer
+ * @param onLoss is told if the home does not answer, and throws unless the operator accepts a copy without them
  */
 record LiveSource(
-        LeaderContext context, Patience patience, TenantEntry tenant, List<ArchivedBars> archived, boolean isOptional)
+        LeaderContext context,
+        Patience patience,
+        TenantEntry tenant,
+        List<ArchivedBars> archived,
+        Consumer<String> onLoss)
         implements LaterBars.Source {
     /** A home that has gone back must not lift a later suppression, so it is asked only for what follows the archive's. */
     @Override
@@ -43,14 +48,10 @@ record LiveSource(
 
     private CompletableFuture<BarsPage> page(long after, long key) {
         return patience.with(() -> ask(after, key)).exceptionally(thrown -> {
-            if (isOptional) {
-                return BarsPage.NONE;
-            }
-            throw new ServiceException(
-                    Failure.CONFLICT,
-                    tenant.name() + " could not be asked for its latest erasures: "
-                            + ServiceException.of(thrown).getMessage()
-                            + ". Try again, or add --yes and send them to the copy again");
+            onLoss.accept(tenant.name()
+                    + " could not be asked for its latest erasures, which must be sent to the copy again: "
+                    + ServiceException.of(thrown).getMessage());
+            return BarsPage.NONE;
         });
     }
 

@@ -6,6 +6,7 @@ import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.TenantFolder;
+import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
@@ -15,6 +16,7 @@ import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
  * @param latest has the keys, which do not go back with the position
  * @param hasLog false for a lone snapshot
  * @param eraOnRecord the highest that its snapshots show
+ * @param oldest the position of its oldest snapshot
  * @param furthest the position of its newest snapshot
  * @param doubts why it may not be the tenant as it last was
  * @param bars the folders of the removals that count for it
@@ -33,6 +36,7 @@ record Origin(
         Registers.Source latest,
         boolean hasLog,
         long eraOnRecord,
+        long oldest,
         long furthest,
         List<String> doubts,
         List<ArchivedBars> bars) {
@@ -61,7 +65,8 @@ record Origin(
                     .thenApply(found -> {
                         Base base = Optional.ofNullable(found.snapshot())
                                 .map(Base::of)
-                                .or(() -> Base.atBirthOf(latest).filter(_ -> found.furthest() == 0))
+                                .or(() -> Base.atBirthOf(found.furthest() == 0 ? latest : line.getLast())
+                                        .filter(_ -> found.damage().isEmpty()))
                                 .orElseThrow(() -> noSnapshot(found));
                         int passedOver = folders.indexOf(base.folder());
                         return new Origin(
@@ -70,6 +75,7 @@ record Origin(
                                 latest,
                                 !line.get(passedOver).isLone(),
                                 Math.max(base.era(), Leap.eraOf(found.furthest())),
+                                found.oldest(),
                                 found.furthest(),
                                 doubtsAbout(folders.subList(0, passedOver), registers, latest),
                                 registers.barsFor(archive, latest.cluster(), latest.name(), latest.lineage()));
@@ -79,15 +85,35 @@ record Origin(
 
     /** Whether the archive shows nothing of the tenant past this run, neither behind a gap nor in a later folder. */
     boolean endsWith(ArchivedRun run) {
-        return run.end() >= Math.max(furthest, run.highest())
-                && bars.stream()
-                        .filter(folder -> folder.cluster() > base.cluster())
-                        .noneMatch(folder ->
-                                search.registers().lists(new TenantFolder(folder.cluster(), folder.lineage())));
+        return run.end() >= Math.max(furthest, run.highest()) && lastCluster() == base.cluster();
     }
 
-    static ServiceException noSnapshot() {
-        return new ServiceException(Failure.NOT_FOUND, "the archive has no finished snapshot of it");
+    /** The last in which the tenant went on, even if an earlier one was asked for. */
+    long lastCluster() {
+        return bars.stream()
+                .filter(folder -> search.registers().lists(new TenantFolder(folder.cluster(), folder.lineage())))
+                .mapToLong(ArchivedBars::cluster)
+                .reduce(latest.cluster(), Math::max);
+    }
+
+    /** Loads the log that follows the base, for as long as the work takes. */
+    <T> CompletableFuture<T> withOwnLog(RestoreJob.Tools tools, Function<ArchivedRun, CompletableFuture<T>> work) {
+        return ArchivedLog.load(
+                        tools.context().loop(),
+                        tools.scratch(),
+                        search.archive(),
+                        base.cluster(),
+                        List.of(base.start()))
+                .thenCompose(
+                        log -> log.runOf(base.lineage().id()).thenCompose(work).whenComplete((_, _) -> log.close()));
+    }
+
+    static ServiceException noSnapshotBefore(long oldest) {
+        return new ServiceException(
+                Failure.NOT_FOUND,
+                oldest == 0
+                        ? "the archive has no finished snapshot of it"
+                        : "the archive does not reach back that far; its oldest snapshot is at position " + oldest);
     }
 
     private static List<String> doubtsAbout(
@@ -107,11 +133,6 @@ record Origin(
         if (!found.damage().isEmpty()) {
             return new ServiceException(Failure.CONFLICT, found.damage().getFirst());
         }
-        return found.furthest() == 0
-                ? noSnapshot()
-                : new ServiceException(
-                        Failure.NOT_FOUND,
-                        "the archive does not reach back that far; its oldest snapshot is at position "
-                                + found.oldest());
+        return noSnapshotBefore(found.oldest());
     }
 }

@@ -1,11 +1,13 @@
 package io.idgraph.cluster.restore;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedKeys;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Fork;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
@@ -26,6 +28,8 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +39,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -54,22 +59,25 @@ final class RestoreJob {
     /** A store that is out of reach at the start is most likely a wrong URL. */
     private static final long FIRST_PATIENCE_MILLIS = 3_000;
 
-    record Tools(LeaderContext context, Archives archives, ScratchFile scratch) {}
+    record Tools(LeaderContext context, Archives archives, ScratchFile scratch, Supplier<IdentityService> service) {}
 
     private final Tools tools;
     private final LeaderContext context;
     private final Archive archive;
     private final RestoreRequest request;
     private final Patience patience;
+    private final long begunMillis;
     private final SortedMap<String, TenantRestore> tenants = new TreeMap<>();
     private final List<RestoreProgress.Result> results = new ArrayList<>();
-    private final List<ArchivedLog> logs = new ArrayList<>();
+    private final SortedMap<Long, ArchivedLog> logs = new TreeMap<>();
+    private final Set<String> takenOver = new HashSet<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
     /** The clusters from whose folders earlier runs have restored tenants. */
     private final List<Long> restoredFrom = new ArrayList<>();
 
     private Map<String, List<Deletion>> deletedHere = Map.of();
+    private final Set<Long> knownDeletions = new HashSet<>();
     private @Nullable String error;
     private boolean isCalledOff;
 
@@ -78,29 +86,46 @@ final class RestoreJob {
         this.archive = archive;
         this.request = request;
         context = tools.context();
+        begunMillis = context.directory().roughMillis();
         patience = new Patience(context.loop(), PATIENCE_MILLIS);
     }
 
-    void start() {
+    /** @param onNames is told which tenants it is going to make */
+    void start(Consumer<List<String>> onNames) {
         CompletableFuture<Void> run = patience.with(() -> context.directory().refresh(context.deadline()))
                 .thenCompose(_ -> new Patience(context.loop(), FIRST_PATIENCE_MILLIS).with(archive::clusters))
                 .thenCompose(_ -> patience.with(() -> Registers.read(archive)))
+                .thenApply(registers -> registers.asSeenByHeir(ownFolder()))
                 .thenCompose(registers -> findOrigins(registers)
                         .thenRun(() -> requireConsent(registers))
+                        .thenRun(() -> onNames.accept(List.copyOf(tenants.keySet())))
                         .thenCompose(_ -> readLogs())
                         .thenCompose(_ -> latestCluster().isEmpty()
                                 ? build()
                                 : buildWithKeys(registers, latestCluster().getAsLong())));
         Futures.whenDone(run, (_, failure) -> {
             error = failure == null ? null : failure.getMessage();
-            logs.forEach(ArchivedLog::close);
+            logs.values().forEach(ArchivedLog::close);
             ended.complete(null);
         });
+    }
+
+    long begunMillis() {
+        return begunMillis;
     }
 
     void callOff() {
         isCalledOff = true;
         tenants.values().stream().filter(TenantRestore::isBuilding).forEach(TenantRestore::giveUp);
+    }
+
+    /** A later restore wants these names, so the command behind this one has most likely been interrupted. */
+    void giveWay(List<String> names) {
+        takenOver.addAll(names);
+        names.stream()
+                .flatMap(name -> Stream.ofNullable(tenants.get(name)))
+                .filter(TenantRestore::isBuilding)
+                .forEach(TenantRestore::giveUp);
     }
 
     /** The lineages of its stand-ins. */
@@ -151,11 +176,20 @@ final class RestoreJob {
         }
         Map<String, TenantEntry> present = context.directory().backups().tenants().stream()
                 .collect(Collectors.toMap(TenantEntry::name, Function.identity()));
+        context.directory()
+                .deletions()
+                .all()
+                .forEach(one -> knownDeletions.add(one.lineage().id()));
         deletedHere = context.directory().deletions().all().stream().collect(Collectors.groupingBy(Deletion::name));
-        return Sweep.over(names, READS_AT_ONCE, source -> {
-            String name = Objects.requireNonNullElse(request.as(), source);
-            return noting(name, () -> findOrigin(registers, source, name, present));
-        });
+        List<String> unchosen = names.stream()
+                .filter(source -> request.cluster() == 0
+                        && !present.containsKey(Objects.requireNonNullElse(request.as(), source)))
+                .toList();
+        return patience.with(() -> new OutlivedForks(archive, registers).requireNoneAmong(unchosen))
+                .thenCompose(_ -> Sweep.over(names, READS_AT_ONCE, source -> {
+                    String name = Objects.requireNonNullElse(request.as(), source);
+                    return noting(name, () -> findOrigin(registers, source, name, present));
+                }));
     }
 
     private CompletableFuture<?> findOrigin(
@@ -213,10 +247,9 @@ final class RestoreJob {
         for (TenantRestore tenant : tenants.values()) {
             requireRevocations(registers, tenant.origin().latest().cluster(), tenant.keys());
         }
-        boolean wantsPresent = request.to() == RestoreRequest.END && !request.keepsKeys() && !request.acceptsLoss();
         for (TenantRestore tenant : tenants.values()) {
             long cluster = tenant.origin().latest().cluster();
-            if (wantsPresent && !tenant.isCopy() && registers.wasLeft(cluster)) {
+            if (!request.keepsKeys() && !request.acceptsLoss() && tenant.wentOnElsewhere()) {
                 throw new ServiceException(
                         Failure.CONFLICT,
                         "cluster " + ArchivePaths.number(cluster)
@@ -274,7 +307,7 @@ final class RestoreJob {
                 ofCluster.stream().map(tenant -> tenant.origin().base().start()).toList();
         return ArchivedLog.load(context.loop(), tools.scratch(), archive, cluster, starts)
                 .thenCompose(log -> {
-                    logs.add(log);
+                    logs.put(cluster, log);
                     return Sweep.over(
                             ofCluster,
                             READS_AT_ONCE,
@@ -298,8 +331,8 @@ final class RestoreJob {
         return patience.with(
                         () -> new ArchivedKeys(context.loop(), tools.archives(), catalog).apply(archive.url(), revoked))
                 .thenCompose(_ -> patience.with(() -> takeDeletions(registers, cluster)))
-                .thenCompose(_ -> build())
                 .thenCompose(_ -> patience.with(this::markSources))
+                .thenCompose(_ -> build())
                 .thenCompose(_ -> patience.with(
                         () -> catalog.add(latestCluster().isEmpty() ? List.of() : keys, context.deadline())));
     }
@@ -315,7 +348,7 @@ final class RestoreJob {
                 .map(tenant -> tenant.origin().latest().cluster());
         return Sweep.over(
                 Stream.concat(restoredFrom.stream(), ofThisRun).distinct().toList(),
-                cluster -> archive.create(ArchivePaths.succeeded(cluster), new ByteWriter()));
+                cluster -> archive.create(ArchivePaths.succeeded(cluster, ownFolder()), new ByteWriter()));
     }
 
     private CompletableFuture<Void> build() {
@@ -328,10 +361,46 @@ final class RestoreJob {
                 .orElseThrow();
         return new NewEras(context)
                 .claim(archive, onRecord)
+                .thenCompose(era -> noteForks(era).thenApply(_ -> era))
                 .thenCompose(era -> Sweep.over(
                         tenants.values(),
                         TENANTS_AT_ONCE,
-                        tenant -> noting(tenant.name(), () -> tenant.run(era).thenAccept(results::add))));
+                        tenant -> noting(
+                                tenant.name(),
+                                () -> tenant.run(era, () -> requireNoDeletionSinceStart(tenant.name()))
+                                        .thenAccept(results::add))));
+    }
+
+    private CompletableFuture<Void> noteForks(long era) {
+        if (context.directory().level() < Levels.SECOND) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return Sweep.over(logs.entrySet(), log -> {
+            List<Long> heirs = tenants.values().stream()
+                    .filter(tenant -> !tenant.isCopy() && tenant.origin().base().cluster() == log.getKey())
+                    .flatMap(TenantRestore::lineages)
+                    .map(TenantLineage::id)
+                    .toList();
+            var fork = new Fork(log.getKey(), log.getValue().objects(), era);
+            return heirs.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : patience.with(() -> fork.save(archive, heirs));
+        });
+    }
+
+    /** Another run may have restored it meanwhile. Once this one has its stand-in, such a run would have ended that. */
+    private void requireNoDeletionSinceStart(String name) {
+        Collection<Deletion> all = context.directory().deletions().all();
+        if (all.stream()
+                .anyMatch(one -> one.name().equals(name)
+                        && !knownDeletions.contains(one.lineage().id()))) {
+            throw new ServiceException(
+                    Failure.GONE, "the tenant " + name + " has been deleted since the restore began");
+        }
+    }
+
+    private long ownFolder() {
+        return context.directory().backups().setting().cluster();
     }
 
     /** So that a new tenant of a deleted name leaps here too. A restore ends no tenant that this cluster has. */
@@ -347,6 +416,7 @@ final class RestoreJob {
                 .filter(deletion -> !deletions.coversLineage(deletion.lineage().id())
                         && !present.contains(deletion.lineage().id()))
                 .toList();
+        missing.forEach(one -> knownDeletions.add(one.lineage().id()));
         return missing.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : deletions.commit(missing, context.deadline()).thenAccept(_ -> {});
@@ -357,12 +427,15 @@ final class RestoreJob {
         if (isCalledOff) {
             throw calledOff();
         }
-        return Futures.attempt(() -> step.get().thenAccept(_ -> {})).exceptionally(thrown -> {
-            String cause = ServiceException.of(thrown).getMessage();
-            results.add(new RestoreProgress.Result(name, RestoreProgress.Status.FAILED, 0, 0, false, cause));
-            tenants.remove(name);
-            return null;
-        });
+        return Futures.attempt(() -> takenOver.contains(name)
+                        ? ServiceException.<Void>failed(Failure.CONFLICT, "a later restore has taken over")
+                        : step.get().thenAccept(_ -> {}))
+                .exceptionally(thrown -> {
+                    String cause = ServiceException.of(thrown).getMessage();
+                    results.add(new RestoreProgress.Result(name, RestoreProgress.Status.FAILED, 0, 0, false, cause));
+                    tenants.remove(name);
+                    return null;
+                });
     }
 
     static ServiceException calledOff() {

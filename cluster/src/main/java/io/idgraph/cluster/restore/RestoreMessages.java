@@ -8,6 +8,17 @@ import java.util.List;
 final class RestoreMessages {
     private RestoreMessages() {}
 
+    /** @param begunMillis by the cluster's clock, when the restore began that wants these names */
+    record TakeOverRestores(long begunMillis, List<String> names) {
+        static TakeOverRestores read(ByteReader in) {
+            return new TakeOverRestores(in.i64(), in.list(ByteReader::string));
+        }
+
+        ByteWriter encode() {
+            return new ByteWriter().i64(begunMillis).strings(names);
+        }
+    }
+
     record AskRestore(String id, int after) {
         static AskRestore read(ByteReader in) {
             return new AskRestore(in.string(), in.smallVarint());

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.restore;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.Archive;
@@ -8,17 +9,21 @@ import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.restore.RestoreMessages.AskRestore;
+import io.idgraph.cluster.restore.RestoreMessages.TakeOverRestores;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Replicas;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,16 +40,25 @@ public final class Restores {
 
     private record Running(RestoreJob job, Loop.Timer lapse) {}
 
-    public Restores(LeaderContext context, Archives archives, ScratchFile scratch, String self) {
+    public Restores(
+            LeaderContext context,
+            Archives archives,
+            ScratchFile scratch,
+            Supplier<IdentityService> service,
+            String self) {
         this.context = context;
         this.self = self;
-        tools = new RestoreJob.Tools(context, archives, scratch);
+        tools = new RestoreJob.Tools(context, archives, scratch, service);
     }
 
     public void start(Calls calls, Replicas replicas) {
         calls.serve(Method.ASK_RESTORE, (_, in) -> {
             var request = AskRestore.read(in);
             return answer(request.id(), request.after());
+        });
+        calls.serve(Method.TAKE_OVER_RESTORES, (_, in) -> {
+            giveWayTo(TakeOverRestores.read(in));
+            return CompletableFuture.completedFuture(new ByteWriter());
         });
         new AbandonedRestores(context, replicas)
                 .start(
@@ -63,7 +77,7 @@ public final class Restores {
         String id = self + "-" + ArchivePaths.number(context.loop().random().nextLong());
         var job = new RestoreJob(tools, archive, request);
         keep(id, job);
-        job.start();
+        job.start(names -> announce(new TakeOverRestores(job.begunMillis(), names)));
         return id;
     }
 
@@ -93,7 +107,33 @@ public final class Restores {
         keep(id, found.job());
         return found.job()
                 .endOrAfter(WAIT_MILLIS)
-                .thenApply(_ -> found.job().progress(after).writeTo(new ByteWriter()));
+                .thenApply(_ -> found.job()
+                        .progress(after)
+                        .writeTo(new ByteWriter(), context.directory().level()));
+    }
+
+    private void announce(TakeOverRestores later) {
+        giveWayTo(later);
+        if (context.directory().level() >= Levels.SECOND) {
+            ByteWriter request = later.encode();
+            context.directory()
+                    .backups()
+                    .nodes()
+                    .forEach(node -> Futures.detach(context.groups()
+                            .toNode(
+                                    node,
+                                    ShardEntry.CONTROL_GROUP,
+                                    Method.TAKE_OVER_RESTORES,
+                                    request,
+                                    context.deadline())));
+        }
+    }
+
+    private void giveWayTo(TakeOverRestores later) {
+        running.values().stream()
+                .map(Running::job)
+                .filter(job -> job.begunMillis() < later.begunMillis())
+                .forEach(job -> job.giveWay(later.names()));
     }
 
     private void keep(String id, RestoreJob job) {

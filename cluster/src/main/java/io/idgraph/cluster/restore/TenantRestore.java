@@ -3,15 +3,18 @@ package io.idgraph.cluster.restore;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.ArchivedBars;
+import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.replay.Replay;
+import io.idgraph.cluster.replay.Witness;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.graph.policy.Policy;
@@ -20,6 +23,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** Builds one tenant as a stand-in, and gives it the name only when it is whole. After a failure the stand-in is given up. */
 final class TenantRestore {
     private static final long PATIENCE_MILLIS = 30_000;
+    private static final String NO_WITNESS =
+            "a sweep that was called off may be finished, since its last state could not be read";
 
     /** About how many records of a snapshot are loaded in the time that one event is replayed. */
     private static final int WEIGHT_OF_EVENT = 5;
@@ -43,8 +49,8 @@ final class TenantRestore {
     private final Origin origin;
     private final Base base;
 
-    /** Whether this cluster has the source, or a relative with its name. */
-    private final boolean hasLiveSource;
+    /** The source, or a relative with its name, if this cluster has either. */
+    private final @Nullable TenantEntry live;
 
     /** A relative knows nothing of what the source removed after they parted. */
     private final boolean hasSourceItself;
@@ -55,6 +61,10 @@ final class TenantRestore {
 
     /** The folders whose lost removals the operator has accepted. */
     private final Set<ArchivedBars> incomplete = new HashSet<>();
+
+    private final List<Witness> witnesses = new ArrayList<>();
+    /** What the operator has accepted, perhaps unseen. */
+    private final Set<String> losses = new LinkedHashSet<>();
 
     private @Nullable ArchivedRun log;
     private boolean isBuilding;
@@ -74,17 +84,25 @@ final class TenantRestore {
         context = tools.context();
         patience = new Patience(context.loop(), PATIENCE_MILLIS);
         base = origin.base();
-        build = newBuild(origin);
-        hasLiveSource =
-                namesake != null && namesake.lineage().root() == base.lineage().root();
+        build = newBuild(origin, name);
+        live = namesake != null
+                        && namesake.lineage().root() == base.lineage().root()
+                        && origin.search()
+                                .registers()
+                                .sharesName(
+                                        namesake.lineage(),
+                                        namesake.name(),
+                                        origin.latest().lineage())
+                ? namesake
+                : null;
         hasSourceItself = namesake != null
                 && namesake.lineage().id() == origin.latest().lineage().id();
         origin.bars()
                 .forEach(folder -> removals.add((after, taker) -> patience.with(() -> incomplete.contains(folder)
                         ? folder.forEachLeft(after, taker).thenAccept(_ -> {})
                         : folder.forEach(after, taker))));
-        if (namesake != null && hasLiveSource) {
-            removals.add(new LiveSource(context, patience, namesake, origin.bars(), request.acceptsLoss()));
+        if (live != null) {
+            removals.add(new LiveSource(context, patience, live, origin.bars(), this::accept));
         }
     }
 
@@ -110,6 +128,14 @@ final class TenantRestore {
         return isCopy() ? List.of() : origin.latest().keys();
     }
 
+    /** Whether the source may have events that are wanted, or erasures, of which neither the archive nor this cluster knows. */
+    boolean wentOnElsewhere() {
+        Registers registers = origin.search().registers();
+        boolean wantsPresent = request.to() == RestoreRequest.END && !isCopy();
+        return (wantsPresent && registers.wasLeft(origin.latest().cluster()))
+                || (!hasSourceItself && registers.wasLeft(origin.lastCluster()));
+    }
+
     boolean isBuilding() {
         return isBuilding;
     }
@@ -123,10 +149,9 @@ final class TenantRestore {
         log = run;
         long end = run == null ? base.position() : run.end();
         if (end == 0) {
-            throw Origin.noSnapshot();
+            throw Origin.noSnapshotBefore(origin.oldest());
         }
-        List<String> losses = new ArrayList<>(
-                lossPast(end, run == null ? null : run.flaw()).stream().toList());
+        lossPast(end, run == null ? null : run.flaw()).ifPresent(losses::add);
         return Sweep.over(
                         origin.bars(),
                         1,
@@ -159,9 +184,9 @@ final class TenantRestore {
             return Optional.empty();
         }
         List<String> flaws = new ArrayList<>(origin.doubts());
-        if (flawOfLog != null || end < origin.furthest()) {
-            flaws.add(Objects.requireNonNullElse(
-                    flawOfLog, "no log leads to its snapshot at position " + origin.furthest()));
+        Optional.ofNullable(flawOfLog).ifPresent(flaws::add);
+        if (end < origin.furthest()) {
+            flaws.add("no log leads to its snapshot at position " + origin.furthest());
         }
         return flaws.isEmpty()
                 ? Optional.empty()
@@ -182,18 +207,31 @@ final class TenantRestore {
                 / weight();
     }
 
-    CompletableFuture<RestoreProgress.Result> run(long era) {
+    /** @param beforeOpening may throw */
+    CompletableFuture<RestoreProgress.Result> run(long era, Runnable beforeOpening) {
         isBuilding = true;
         return addLatestRemovals()
-                .thenCompose(_ -> build.run(log, request.to(), made -> finish(made, era)))
+                .thenCompose(_ -> addArchivedWitness(era))
+                .thenCompose(_ -> build.run(
+                        log,
+                        request.to(),
+                        made -> addLiveWitness().thenRun(beforeOpening).thenCompose(_ -> finish(made, era))))
                 .whenComplete((_, thrown) -> {
                     isBuilding = false;
                     if (thrown != null) {
                         giveUp();
+                    } else {
+                        builds.stream().skip(1).forEach(StandInBuild::giveUp);
                     }
                 })
                 .thenApply(_ -> new RestoreProgress.Result(
-                        name, RestoreProgress.Status.RESTORED, build.reached(), keys().size(), !origin.hasLog(), null));
+                        name,
+                        RestoreProgress.Status.RESTORED,
+                        build.reached(),
+                        keys().size(),
+                        !origin.hasLog(),
+                        null,
+                        List.copyOf(losses)));
     }
 
     void giveUp() {
@@ -201,11 +239,11 @@ final class TenantRestore {
         builds.forEach(StandInBuild::giveUp);
     }
 
-    private StandInBuild newBuild(Origin from) {
+    private StandInBuild newBuild(Origin from, String as) {
         if (isGivenUp) {
             throw RestoreJob.calledOff();
         }
-        builds.add(new StandInBuild(context, patience, request, name, from));
+        builds.add(new StandInBuild(context, patience, request, as, from));
         return builds.getLast();
     }
 
@@ -214,19 +252,57 @@ final class TenantRestore {
         if (log == null || hasSourceItself) {
             return CompletableFuture.completedFuture(null);
         }
-        return new LatestRemovals(tools, patience, origin, this::newBuild)
+        return new LatestRemovals(tools, patience, origin, newest -> newBuild(newest, name))
                 .past(Math.min(request.to(), log.end()), log)
                 .thenAccept(pages -> removals.add(origin.bars().size(), (_, taker) -> Sweep.over(pages, 1, taker)))
+                .exceptionally(thrown -> doWithout(
+                        "its last erasures could not be worked out from its log, and must be sent again", thrown));
+    }
+
+    private CompletableFuture<Void> addArchivedWitness(long era) {
+        if (log == null
+                || origin.endsWith(log)
+                || hasSourceItself
+                || context.directory().level() < Levels.SECOND) {
+            return CompletableFuture.completedFuture(null);
+        }
+        String unusedName = "last-" + build.lineage().text();
+        return new Witnesses(tools, patience, origin)
+                .archived(Math.min(request.to(), log.end()), era, last -> newBuild(last, unusedName))
+                .thenAccept(found -> found.ifPresent(witnesses::add))
+                .exceptionally(thrown -> doWithout(NO_WITNESS, thrown));
+    }
+
+    private CompletableFuture<Void> addLiveWitness() {
+        if (live == null || context.directory().level() < Levels.SECOND) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return new Witnesses(tools, patience, origin)
+                .live(live)
+                .thenAccept(found -> found.ifPresent(witnesses::add))
                 .exceptionally(thrown -> {
-                    if (request.acceptsLoss()) {
-                        return null;
+                    if (wentOnPastLog()) {
+                        accept(NO_WITNESS + ": " + ServiceException.of(thrown).getMessage());
                     }
-                    throw new ServiceException(
-                            Failure.CONFLICT,
-                            "its last erasures could not be worked out from its log: "
-                                    + ServiceException.of(thrown).getMessage()
-                                    + ". Try again, or add --yes and send them again");
+                    return null;
                 });
+    }
+
+    /** Consent to a loss is none to a failure that may pass. */
+    private @Nullable Void doWithout(String what, Throwable thrown) {
+        ServiceException cause = ServiceException.of(thrown);
+        if (Patience.mayPass(cause)) {
+            throw cause;
+        }
+        accept(what + ": " + cause.getMessage());
+        return null;
+    }
+
+    private void accept(String loss) {
+        if (!request.acceptsLoss()) {
+            throw new ServiceException(Failure.CONFLICT, loss + ". Try again, or add --yes");
+        }
+        losses.add(loss);
     }
 
     private CompletableFuture<Void> finish(TenantEntry made, long era) {
@@ -236,7 +312,8 @@ final class TenantRestore {
                 removals,
                 Objects.requireNonNullElse(log, LogSource.NONE),
                 wentOnPastLog(),
-                context.directory().roughMillis());
+                context.directory().roughMillis(),
+                witnesses);
         return new Replay(context.loop(), context.groups())
                 .finish(made, era, later, policy -> withPartitions(Objects.requireNonNull(policy)))
                 .thenCompose(last -> patience.with(() -> context.directory()
@@ -247,7 +324,10 @@ final class TenantRestore {
     private boolean wentOnPastLog() {
         boolean isArchivingThere =
                 hasSourceItself && context.directory().backups().setting().cluster() == base.cluster();
-        return (hasLiveSource && !isArchivingThere) || (log != null && !origin.endsWith(log));
+        // A relative that is a witness went on beside the log, and does not outdate it.
+        boolean wentOnHere =
+                hasSourceItself ? !isArchivingThere || !witnesses.isEmpty() : live != null && witnesses.isEmpty();
+        return wentOnHere || (log != null && !origin.endsWith(log));
     }
 
     private void requireEnd(long position) {

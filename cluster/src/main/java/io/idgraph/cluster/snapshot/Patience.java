@@ -14,14 +14,17 @@ public record Patience(Loop loop, long millis) {
         return until(loop.millis() + millis, step);
     }
 
+    public static boolean mayPass(ServiceException error) {
+        return switch (error.failure()) {
+            case UNAVAILABLE, OVERLOADED, OVERTAKEN, HOME_MOVED -> true;
+            default -> false;
+        };
+    }
+
     private <T> CompletableFuture<T> until(long deadline, Supplier<CompletableFuture<T>> step) {
         return Futures.attempt(step).exceptionallyCompose(thrown -> {
             ServiceException error = ServiceException.of(thrown);
-            boolean mayPass = switch (error.failure()) {
-                case UNAVAILABLE, OVERLOADED, OVERTAKEN, HOME_MOVED -> true;
-                default -> false;
-            };
-            return mayPass && loop.millis() < deadline
+            return mayPass(error) && loop.millis() < deadline
                     ? Futures.sleep(loop, PAUSE_MILLIS).thenCompose(_ -> until(deadline, step))
                     : CompletableFuture.failedFuture(error);
         });

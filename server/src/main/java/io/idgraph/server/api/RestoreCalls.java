@@ -57,6 +57,9 @@ record RestoreCalls(IdentityService service) {
             if (result.isFromLoneSnapshot()) {
                 json.writeBooleanField("lone_snapshot", true);
             }
+            if (!result.losses().isEmpty()) {
+                json.writeStringField("accepted_loss", String.join(". Also, ", result.losses()));
+            }
         }
         if (result.error() != null) {
             json.writeStringField("failure", result.error());

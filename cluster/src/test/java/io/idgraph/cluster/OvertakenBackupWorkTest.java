@@ -1,0 +1,109 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.ArchiveScenes.ALL;
+import static io.idgraph.cluster.ArchiveScenes.add;
+import static io.idgraph.cluster.ArchiveScenes.objects;
+import static io.idgraph.cluster.ArchiveScenes.served;
+import static io.idgraph.cluster.ArchiveScenes.settle;
+import static io.idgraph.cluster.RestoreFixture.URL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.BackupService;
+import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.rpc.TimeLimit;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A control leader or a restore that was held up does not act on what has changed since. */
+class OvertakenBackupWorkTest {
+    private final RestoreFixture source = new RestoreFixture();
+    private long early;
+
+    @BeforeEach
+    void archive() {
+        source.tenant("shop", 1);
+        source.archive();
+        early = add(source, "shop", "ada");
+        add(source, "shop", "bob");
+    }
+
+    @Test
+    void aLeaderDoesNotTakeItsClustersNextFolderForARival() {
+        whileLeaderIsPaused(service -> service.turnOff(TimeLimit.NONE)
+                .thenCompose(_ -> service.set(URL, OptionalLong.empty(), TimeLimit.NONE)));
+
+        assertThat(objects(source, "/rivals/")).isEmpty();
+    }
+
+    @Test
+    void aLeaderDoesNotPruneByAKeepThatHasBeenRaised() {
+        source.snapshotAll();
+        ArchiveScenes.backups(source, service -> service.set(URL, OptionalLong.of(20_000), TimeLimit.NONE));
+        source.cluster.world.runFor(2_000);
+        List<String> snapshots = objects(source, "/tenants/");
+
+        whileLeaderIsPaused(service -> service.set(URL, OptionalLong.of(3_600_000), TimeLimit.NONE));
+
+        assertThat(objects(source, "/tenants/")).containsAll(snapshots);
+    }
+
+    @Test
+    void aRestoreDoesNotBringBackWhatWasDeletedSinceItBegan() {
+        RestoreFixture target = source.elsewhere();
+        beginAndPause(target, ALL);
+        target.await("n0", target.begin("n0", ALL));
+        ArchiveScenes.delete(target, "shop");
+
+        target.cluster.world.machine("n2").resume();
+        settle(target);
+
+        assertThat(target.exists("shop")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600, 800})
+    void theLaterOfTwoRestoresWins(int millisUntilBothRun) {
+        RestoreFixture target = source.elsewhere();
+        beginAndPause(target, ArchiveScenes.shopAt(early));
+        String later = target.begin("n0", ALL);
+        target.cluster.world.runFor(millisUntilBothRun);
+        target.cluster.world.machine("n2").resume();
+
+        assertThat(target.await("n0", later).results().getFirst().error()).isNull();
+        assertThat(served(target, "shop", "ada", "bob")).hasSize(2);
+    }
+
+    /** Pauses its node once it has looked at the catalog and begun to claim an era. */
+    private static void beginAndPause(RestoreFixture target, RestoreRequest request) {
+        target.begin("n2", request);
+        assertThat(target.cluster.world.runUntil(() -> !objects(target, "eras/").isEmpty(), 10_000))
+                .isTrue();
+        target.cluster.world.machine("n2").pause();
+        target.cluster.world.runFor(3_000);
+    }
+
+    /** On waking, it reaches the archive sooner than its peers. */
+    private void whileLeaderIsPaused(Function<BackupService, CompletableFuture<?>> change) {
+        TestCluster cluster = source.cluster;
+        String leader =
+                cluster.node("n0").replicas().group(ShardEntry.CONTROL_GROUP).leader();
+        source.store().setDelayMillisMax(1);
+        cluster.world.machine(leader).pause();
+        cluster.world.network().setFilter(message -> !message.to().equals(leader));
+        cluster.world.runFor(3_000);
+        cluster.world.await(
+                change.apply(cluster.node(LossFixture.others(leader).getFirst()).backups()), 15_000);
+        cluster.world.runFor(25_000);
+        cluster.world.machine(leader).resume();
+        cluster.world.runFor(1_000);
+        cluster.world.network().setFilter(_ -> true);
+        settle(source);
+    }
+}
