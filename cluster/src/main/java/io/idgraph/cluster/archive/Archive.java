@@ -106,6 +106,10 @@ public final class Archive {
     public CompletableFuture<List<Long>> clusters() {
         return folders().thenCompose(found -> {
             isKnown |= !found.isEmpty();
+            if (!found.isEmpty() && store.canBeUnmounted()) {
+                // A write that an unmount has overtaken leaves its folder in the bare directory for a moment.
+                return explained(mount.requireClaimAmong(found)).thenApply(_ -> found);
+            }
             return found.isEmpty() && isKnown
                     ? explained(mount.require("")).thenCompose(_ -> clusters())
                     : CompletableFuture.completedFuture(found);

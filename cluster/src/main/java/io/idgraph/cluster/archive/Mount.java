@@ -60,7 +60,7 @@ record Mount(ObjectStore store) {
         });
     }
 
-    private CompletableFuture<Void> requireClaimAmong(List<Long> clusters) {
+    CompletableFuture<Void> requireClaimAmong(List<Long> clusters) {
         String claim = ArchivePaths.claim(clusters.getLast());
         return find(claim).thenCompose(found -> {
             if (found.isPresent()) {
