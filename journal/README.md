@@ -9,7 +9,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [fourth-edition](fourth-edition.md): introductions, blocks and owners, as the rules now stand.
 - [fourth-edition-checks](fourth-edition-checks.md): one naive model for those rules, and their accuracy.
 - [fifth-edition](fifth-edition.md): two editions at once, during a rolling upgrade.
-- [lookalike-events](lookalike-events.md): three open faults, in which one event can need two results.
+- [lookalike-events](lookalike-events.md): three faults in which one event can need two results.
+- [twins](twins.md): the open faults of the rules, and why they stay.
 - [auto-repair](auto-repair.md): blocking hubs and rejoining people automatically.
 - [hubs-by-rate](hubs-by-rate.md): telling a hub from a person with many cookies.
 - [hashed-emails](hashed-emails.md): why an address and its hash are one identifier.

@@ -1,6 +1,7 @@
 # Events that look alike
 
-Three faults of the rules are open. `LookalikeEventsTest` shows each.
+Three faults had one event that can need two results. We first held all three impossible to fix. A model testing the rules
+refuted two and a half of those arguments, and the fifth edition has the fixes. `LookalikeEventsTest` shows each, and what is left.
 
 ## A link that comes again with a new time
 
@@ -9,37 +10,39 @@ Without an `id`, no fix is possible. These two histories send the same bytes, an
 1. A link at time 1, an unlink at 2, and the first link again, stamped 3. The pair must stay retracted.
 2. A link at time 1, an unlink at 2, and a new sighting at 3. The pair must link.
 
-With an `id` a fix is possible, and has not been built. [An exact one needs every link's ID for ever](bugs/restamped-link.md). At 16
-bytes for a hash, 1.5 million events a second would add 2 TB of memory a day to each of three replicas, and every Segment
-event has an ID. That would end in the refusal of all links.
+With IDs, a pair that has had *n* links needs *n* IDs to answer both rightly. At 16 bytes each, 1.5 million events a second would
+add 2 TB a day to each replica. So a bounded record must err.
 
-But it need not be exact. A Bloom filter of IDs, of a fixed size for each pair that has links with IDs, is bounded, and errs
-only towards leaving a pair retracted. That is untried.
+| Record | How it errs | Verdict |
+|---|---|---|
+| A Bloom filter for each pair | It takes new links for old. With 256 bits and two probes, that is 29% after 100 links and 96% after 500 | Worked out, not built. A busy pair would never link again after an unlink or a revert, though its sender did nothing wrong. Each repeat would also write to the shard of each of its pairs |
+| **The tenant's latest IDs** | It forgets old links, which then act as in 0.5.0 | Built, as `RecentLinks` |
+
+The home keeps a 32-bit hash of each link's ID and identifiers, in sets of 16. There are one or two places for each identifier, from 16,384 to
+16 million. That covers a sender's retries, but not the replay of a long history with new times. A link that is found there undoes no
+retraction, confirms no held pair by a later day, and brings no erased identifier back.
+
+It costs 4 to 8 bytes an identifier and the table's overhead, and a hash and a write for each link with an ID on each replica of the home.
 
 ## An unlink or block that is resent after a loss
 
-The log that is left is a link at time 1 and a link at 3. Then an unlink dated 2 comes.
+The log that is left has a link at time 1. After the recovery come a link at 3, and an unlink dated 2 that had been lost.
 
-1. It was first sent between the two, and was lost with the log's end. The pair must stay linked.
-2. It is new, and the second link came from a fast clock. The pair must be retracted, since an unlink acts whatever its time.
+The home keeps the tenant's *present*, the highest time of a link that was at most a minute ahead of its receipt. At a leap it notes
+that time, and when the next event is received. An unlink counts as lost if it is dated between an hour before the first and the second.
+A mark above the present that survived must have come since, unless it is among its identifier's fast times. So a survivor from a fast clock loses.
 
-We first held that the two cannot be told apart. A model testing the rules refuted that: the log has `received_at`, and the
-second link was received after time 2 in the first history, and before it in the second. "Spare a pair if a link was received
-after the unlink's time" serves both.
+Sparing the pair would be wrong: it may be linked only by a confirmation that the unlink had ended. So the unlink acts, the newer link
+stays as a plain held pair, and repair judges it. A block that an unblock has overtaken in the same way is `stale`.
 
-The true twin of the first is an unlink whose first delivery is late, or whose clock is slow. The rule could be kept to unlinks
-dated within a span that the cluster has lost, and to links received after the recovery. So a fix with a much smaller
-ambiguity is possible. It needs a time of receipt for such pairs, and is untried. A block after an unblock is
-alike. [The recovery page](../docs/recovery.md#7-sending-events-again) says which events to leave out.
+Without a `ts`, a resent unlink is a new one in every byte. An older one is taken for a late first delivery, which errs towards a split.
 
 ## A fast clock before an erasure
 
-A member keeps only its highest time, here day 20. She is erased on day 0, and a link dated day 10 comes on day 10.
+She was seen at day 20 by a fast clock, and is erased on day 0. That link must change nothing when it comes again, and one of day 1 must count.
 
-1. Her fast device first sent it before the erasure. It must change nothing.
-2. She has returned. It must start a new profile.
+For each identifier with a link that is ahead, the home keeps the lowest and the highest such time, until they have passed (`EventTimes`).
+Her floor covers all times up to the tenant's present, and that span. It travels with the floor through restores. A list of each time
+was rejected, since it would grow with every event of a fast device, in the archive's removals too.
 
-We first held that only a record of every unsure link's time could tell the two apart. That was too strong. With the lowest and
-the highest unsure time beyond the erasure, any link outside that span could be admitted, and nobody revived. That cures this
-story if day 20 was the only such link. Only links within the span need a record of each, such as `IgnoredTimes` already keeps
-for clocks that are over 30 days fast. Both are untried, so the floor stays at day 20.
+So her own links within the span are still dropped. For 30 days after an upgrade the floor has no gap, since earlier fast links left no record.

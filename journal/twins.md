@@ -1,52 +1,43 @@
-# Cutting a giant without moving it
+# Faults of the rules that have a twin
 
-## Problem
+Model-labelled. Each row has two histories with the same events, which need different results. A rule sees only the events, so it fails one
+of them. `L` is a login, `E` an email, `P` a phone, `K` a card and `C` a cookie.
 
-A dense profile of 50,000, cut and joined ten times a second, missed its goal on one shard, and when spread it could fall
-seconds behind. We did not know whether that was a regression. On a machine at a load of 7, release 0.1.0 gave 54 and 68 ms at
-p99, so it was not: the storm had no slack. A profile of the loop showed each cut and join costing every replica 25 ms, or 35
-when spread. The client waits for the cut, a lookup and the join in turn, so on a machine two or three times slower a round
-no longer fits in its 100 ms, and the delay adds up.
+| Events | One history | Its twin | The rules serve |
+|---|---|---|---|
+| `L C`, `E C` | Her own email | A guest's | The first, until C meets somebody else |
+| `L E1`, then `L E2` on two days | Her new address | Two gifts | The first |
+| `L C`, `E1 C`, `L E2 C` | E1 is hers, and E2 gets a gift | E1 is a guest's, and E2 hers | The first. Otherwise any one link takes her email |
+| `L P1`, `E P2`, `L E` | Her two phones | P2 is a recipient's | The first. In the twin the wrong merge came with `E P2`, which is also any guest's order |
+| One email with eight new cookies a day | A reader who clears them | A filler at a till | The first |
+| `L E1 K`, `block E1`, `E2 K` | E1 was a placeholder | E1 is hers, and E2 a friend's | The first, as the block says |
+| `L` with 20 unconfirmed emails | A till | A customer who invites friends | The first, and split the twin |
+| `L E1`, `L E2`, `block E1` | E2 gets a gift | E2 is hers | The first, and split the twin |
+| Any link from a write key | The truth | A lie | The first |
+| `L P`, `unlink L P`, and P's old ID is read | The reader got it for P's owner | The reader has taken it for L's | The first. The twin would leak L's data |
+| A suppressed `E`, then `L E C` | She has a new account | A stranger sends her a gift | The first, and drop the twin's link with the status `erased` |
+| `login:visitor` | A chosen name | What all visitors get | The first, and the reverse for `login:nil` |
+| A cookie of 0.2.0 with one old link | It was seen alone yesterday, which 0.2.0 did not keep | It was not | The first, and expire the twin late |
 
-Of the 25 ms, the search was 4. The rest copied one half out and back, rebuilt its lists and hashes, and moved 25,000 index
-entries twice.
+## Trying the other choice
 
-## Options
+Four rules were turned round, and `RightPeopleTest` ran five seeds of each kind of shop.
 
-| Option | Result |
-|---|---|
-| Make the neighbour lists during the cut, and copy them in order during the join | Built. The rules alone took 17 ms a round against 16, and in the storm, at a load of 17, the spread cut fell 1.2 s behind. The copying is bound by memory, whatever its order. [An earlier try](connectivity.md) had found the same. Taken out |
-| One mutation for a moved index entry, in place of two | Kept, since every merge gains a third of its index bytes. It does not touch the copying |
-| Giants off the heap | Not built. It would shorten the collector's pauses, but the storm's 14 seconds held only 70 ms of them a node |
-| Any number of labelled pieces in one arena | Not built. Every operation would have to work on a piece that shares its arrays, including cuts, compaction and shrinking below the giant line |
-| Two pieces in one record, separated before anything but growth | Chosen |
+| Rule | Merged, typical and harsh | Split |
+|---|---|---|
+| As it is | 0.012% and 0.053% | 6.9% and 13.5% |
+| A later day confirms nothing | The same | 9.6% and 18.2% |
+| No introductions | The same | As it is |
+| An email in doubt contests its browser | The same | As it is |
+| A second phone holds her first email | The same | As it is |
 
-## Choice
+The first change only splits more. The shop's traffic says nothing about the other three. The last two were built earlier, and each
+[gave a customer a gift's recipient](bugs/held-first-email.md). Without introductions, every customer of a sender that never names a login and
+an email together is split, which `weak_joins: none` offers.
 
-A cut that leaves exactly two giants sets a bit for each member of one. The two *twins* share the arrays, the record and the
-handle. Links, holds and reads work on a twin as they are. Anything that could take a link from one, or pour it into a larger
-profile, first does the copy that the cut put off. So the worst case costs what every case did before.
+## What old data does not say
 
-The pairing is stored. Dropping it at a checkpoint would have been simpler, but a restored replica would then join the halves in
-another order than its peers, and later give their pieces other IDs.
+The first edition counted a hub's retracted hashes of emails as partners of no type. Counting all of those as emails would block people with many retracted cookies.
 
-For the same reason twins must not appear while a log of 0.1.0 is replayed: its slices already hold the handles that the copy
-gave. They are switched on by an entry that the leader commits when it first sees a giant. `ReplayTest` holds the rules without
-that entry to checksums made on 0.1.0.
-
-## Result
-
-`RulesBenchmark splits`, in milliseconds of thread CPU time at the median, on a shared machine:
-
-| Shape | Cut before | Cut now | Join before | Join now |
-|---|---|---|---|---|
-| Chain | 3.8 | 1.6 | 4.3 | 0.45 |
-| Ring | 4.0 | 2.3 | 4.5 | 0.39 |
-| Two stars | 3.5 | 1.4 | 4.1 | 0.43 |
-| Dense halves | 11.2 | 5.7 | 5.1 | 0.39 |
-
-The copy had laid each half out in the order of the search, and without it the dense search waited for memory: 7.5 ms. Touching
-the lists of the next 32 members together gave the 5.7. What remains is the search, and the list of moved identifiers that the
-change feed must have.
-
-In the storm, at a load of 21, the dense cut's p99 was 33 ms on one shard and 41 ms spread.
+A concealed retraction and the time of a link from a very fast clock are kept as hashes, since a redelivery can come at any time. They are needless only beyond a
+horizon, and a hash does not say which type it has. Each concealed retraction goes with an unlink, whose ID is kept for ever anyway.

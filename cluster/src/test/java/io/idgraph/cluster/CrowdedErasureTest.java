@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread tenant erases Ada, whose kiosk has very many held pairs, while a release makes her several people. */
 @Tag("long")
@@ -41,7 +40,6 @@ class CrowdedErasureTest {
     }
 
     @Test
-    @ExpectedToFail("only the leader's memory says that the erasure has begun")
     void aLargerOneIsAllOrNothingThoughItsLeaderDies() {
         assertAllOrNothing(BEYOND_ONE_EPOCH, true);
     }

@@ -157,6 +157,11 @@ class PurgedToTest extends PurgeFixture {
         awaitPurge(shop, eraseAda(shop));
         assertThat(refusalsOf(shop)).isEmpty();
         assertThat(refusalsOf(neighbour)).containsExactly(refusal);
+
+        cluster.service("n1").noteRefusal(shop, refusal);
+        cluster.world.runFor(70_000);
+        assertThat(refusalsOf(shop)).as("after a redelivery").isEmpty();
+        assertThat(refusalsOf(neighbour)).containsExactly(refusal);
     }
 
     @ParameterizedTest

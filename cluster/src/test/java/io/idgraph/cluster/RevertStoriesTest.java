@@ -423,6 +423,17 @@ class RevertStoriesTest {
         assertThat(graph.together(ADA, EVE)).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(value = "a doubt does not say which first email caused it", withExceptions = AssertionError.class)
+    void herOwnEmailThatCameAfterAWrongOneJoins() {
+        long from = graph.link(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
     private long giveHerEmailToOthers(int logins) {
         return IntStream.range(0, logins)
                 .mapToLong(i -> graph.link(BAD, "login:u" + i, HERS))

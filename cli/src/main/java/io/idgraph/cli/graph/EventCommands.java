@@ -106,7 +106,17 @@ public final class EventCommands {
     }
 
     @Command(name = "unsuppress", description = "Let identifiers be linked again that erase --suppress keeps out.")
-    public static final class Unsuppress extends Send {}
+    public static final class Unsuppress extends Send {
+        @Override
+        int show(JsonNode result) throws IOException {
+            int code = super.show(result);
+            if (!has(result, "stale")) {
+                return code;
+            }
+            terminal.remark("A newer suppression stays. To lift it, give a later --ts.");
+            return Exit.REFUSED;
+        }
+    }
 
     /** Sends one event, whose op is the command's name. */
     abstract static class Send extends TenantScoped {

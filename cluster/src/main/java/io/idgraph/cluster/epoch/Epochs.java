@@ -16,6 +16,7 @@ import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.epoch.Lifts;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -109,6 +110,14 @@ public final class Epochs {
     /** While this holds, nothing else may change the tenant: held pairs are gone, so the erasure must not be refused. */
     public boolean isMidErasure() {
         return !erasing.isEmpty() && !erasing.getFirst().result().isDone();
+    }
+
+    /** Puts an erasure first that another leader has begun, or whose write has failed since. */
+    public void resumeErasure(HomeReplica home) {
+        if (home.rules().erasures().begun() instanceof EventBatch erasure && !isMidErasure() && !isBusy()) {
+            erasing = List.of(putFirst(erasure, home));
+            erasing.getFirst().setTimeless(true);
+        }
     }
 
     /** Begins as many epochs as are worth having. Their writes are acknowledged once they have run here. */
@@ -304,16 +313,31 @@ public final class Epochs {
         }
         EventBatch events = lone.wayOut().get();
         eventsMax = events.count();
-        var wayOut = new Write(
+        Write wayOut = putFirst(events, home);
+        if (erases) {
+            erasing = List.of(part.write(), wayOut);
+            part.write().setTimeless(true);
+            logBeginning(part.events(), home);
+        }
+    }
+
+    /** It enters the shard's log ahead of the epochs that make way. */
+    private void logBeginning(EventBatch erasure, HomeReplica home) {
+        if (home.rules().edition().isAtLeast(Edition.FIFTH)
+                && home.rules().erasures().begun() == null) {
+            var command = Command.of(Command.Kind.BEGIN_ERASURE, tenant.ref(), new ByteWriter().add(erasure::writeTo));
+            Futures.detach(Futures.attempt(() -> shard.propose(command)));
+        }
+    }
+
+    private Write putFirst(EventBatch events, HomeReplica home) {
+        var write = new Write(
                 events,
                 new RequestPart(null, 0, events.count()),
                 home.spelling(),
                 context.loop().millis());
-        queue.addFirst(wayOut);
-        if (erases) {
-            erasing = List.of(part.write(), wayOut);
-            part.write().setTimeless(true);
-        }
+        queue.addFirst(write);
+        return write;
     }
 
     private void propose(HomeReplica home, List<Write.Part> parts, long draftedAfter, EpochDraft found) {

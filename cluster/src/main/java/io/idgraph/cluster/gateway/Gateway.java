@@ -114,7 +114,7 @@ public final class Gateway {
         history = new HistoryReader(router, groups);
         changeWatch = new ChangeWatch(loop, router);
         shardWatch = new ShardWatch(loop, groups);
-        refusals = new Refusals(loop, calls, directory);
+        refusals = new Refusals(loop, calls, directory, shards);
     }
 
     public IdentityService service() {

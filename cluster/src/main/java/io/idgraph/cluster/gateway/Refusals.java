@@ -1,6 +1,7 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.shard.Shards;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
@@ -8,11 +9,13 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -21,15 +24,18 @@ final class Refusals {
     private static final int KEPT_PER_TENANT = 100;
     private static final long SEND_AFTER_MILLIS = 100;
     private static final long CALL_MILLIS = 1_000;
+    private static final long KEPT_MILLIS_MIN = 60_000;
     private static final long TIDY_MILLIS = 5_000;
 
     private final Loop loop;
     private final Calls calls;
     private final Directory directory;
+    private final Shards shards;
     private final Map<Integer, List<Refusal>> unsent = new HashMap<>();
     private final Map<Integer, List<Refusal>> kept = new HashMap<>();
 
-    Refusals(Loop loop, Calls calls, Directory directory) {
+    Refusals(Loop loop, Calls calls, Directory directory, Shards shards) {
+        this.shards = shards;
         this.loop = loop;
         this.calls = calls;
         this.directory = directory;
@@ -41,13 +47,34 @@ final class Refusals {
             return CompletableFuture.completedFuture(
                     new ByteWriter().list(added.isEmpty() ? all : List.of(), Refusal::writeTo));
         });
-        loop.every(TIDY_MILLIS, this::forgetEndedTenants);
+        loop.every(TIDY_MILLIS, () -> {
+            forgetEndedTenants();
+            kept.replaceAll(this::withoutPurged);
+        });
     }
 
     /** For a purge. All must go, since a text that could not be read matches no erased identifier. */
     void forget(int tenant) {
         unsent.remove(tenant);
         kept.remove(tenant);
+    }
+
+    /** A redelivery may bring an erased person's text back after her purge, so each has its own from the first erasure on. */
+    private List<Refusal> withoutPurged(int tenant, List<Refusal> refusals) {
+        long oldest = Optional.ofNullable(directory.cachedTenant(tenant))
+                .map(entry -> shards.replicaIfAny(entry.home()))
+                .map(shard -> shard.tenant(tenant))
+                .map(replica -> replica.ownership().active())
+                .filter(home -> !home.rules().erasures().isEmpty())
+                .map(home -> Duration.ofHours(home.rules().policy().purgeAfterHours())
+                        .toMillis())
+                .map(millis -> directory.roughMillis() - Math.max(millis, KEPT_MILLIS_MIN))
+                .orElse(Long.MIN_VALUE);
+        return refusals.isEmpty() || refusals.getLast().receivedMillis() >= oldest
+                ? refusals
+                : refusals.stream()
+                        .filter(each -> each.receivedMillis() >= oldest)
+                        .toList();
     }
 
     private void forgetEndedTenants() {

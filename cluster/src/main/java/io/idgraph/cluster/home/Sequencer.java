@@ -384,6 +384,7 @@ public final class Sequencer {
             }
             return;
         }
+        epochs.resumeErasure(home);
         boolean pauseIsDue = chores.needPause() && !epochs.isMidErasure();
         if (writesTurn || !pauseIsDue) {
             writesTurn = false;

@@ -176,6 +176,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** The home's next {@code Purges}. */
         NOTE_PURGES,
         /** How many more lookups the tenant has made. */
-        COUNT_LOOKUPS
+        COUNT_LOOKUPS,
+        /** A batch of one erasure, whose held pairs are about to be detached. Any leader logs it before other writes. From level 2. */
+        BEGIN_ERASURE
     }
 }

@@ -213,6 +213,7 @@ final class CommandRunner {
                         .rules()
                         .repairs()
                         .dropSplitsBefore(RepairedBefore.read(body).position());
+            case BEGIN_ERASURE -> ownership.require().rules().erasures().begin(EventBatch.of(body.blob()));
             case CONCEALED ->
                 ownership
                         .require()

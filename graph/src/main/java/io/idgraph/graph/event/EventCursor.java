@@ -181,6 +181,15 @@ public final class EventCursor {
         return hasId ? PackedText.read(array()[idOffset], array(), idOffset + 1) : null;
     }
 
+    public boolean hasId() {
+        return hasId;
+    }
+
+    /** Where the packed ID starts. The identifiers follow it. */
+    public int idOffset() {
+        return idOffset;
+    }
+
     public int identifierCount() {
         return count;
     }

@@ -7,7 +7,7 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who sent some events, and when they arrived. No rule reads it. In a batch it is a marker before an event, which holds until
+ * Who sent some events, and when they arrived. In a batch it is a marker before an event, which holds until
  * the next marker. This is a stored format:
  *
  * <pre>

@@ -21,7 +21,7 @@ public final class OldRules implements Rulebook {
     }
 
     @Override
-    public void apply(EventCursor event) {
+    public void apply(EventCursor event, boolean isResent) {
         if (event.is(Flags.STATED)) {
             new Restater(decision).apply(event.event());
             return;

@@ -9,6 +9,7 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Erasures;
+import io.idgraph.graph.state.EventTimes;
 import io.idgraph.graph.state.Floor;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Fingerprint;
@@ -21,7 +22,7 @@ final class Barring {
     private Barring() {}
 
     /** Adds to {@link Home#leftOutOf} what only an identifier that is no member can be left out for. */
-    static int screen(Home home, EventCursor event, int leftOut) {
+    static int screen(Home home, EventCursor event, int leftOut, boolean isResent) {
         Erasures erasures = home.erasures();
         if (erasures.isEmpty()) {
             return leftOut;
@@ -41,7 +42,10 @@ final class Barring {
             return all(event); // An operator's decision is no sign that the person has returned.
         }
         if (event.ignoredTs() != Event.NONE_IGNORED && home.edition().isAtLeast(Edition.FIFTH)) {
-            noteIgnoredTime(home, event);
+            noteIgnoredTime(home, event, event.ignoredTs());
+        }
+        if (isResent && leftOut != all(event)) {
+            noteIgnoredTime(home, event, event.ts());
         }
         int ignored = withCompany(event, ignoredBefore(home, event));
         // A suppressed person's new visits are no part of her erasure, which would else never count as purged.
@@ -98,10 +102,11 @@ final class Barring {
     }
 
     /** The link is left out for its erased identifiers, so nothing else would note its time for them. */
-    private static void noteIgnoredTime(Home home, EventCursor link) {
+    private static void noteIgnoredTime(Home home, EventCursor link, long ts) {
         for (int i = 0; i < link.identifierCount(); i++) {
-            if (home.erasures().isErased(link.array(), link.identifierOffset(i))) {
-                new IgnoredTimes(home).note(link.ignoredTs(), link.identifier(i));
+            if (home.erasures().isErased(link.array(), link.identifierOffset(i))
+                    && !home.erasures().coversAllUpTo(link.array(), link.identifierOffset(i), ts)) {
+                new IgnoredTimes(home).note(ts, link.identifier(i));
             }
         }
     }
@@ -133,7 +138,10 @@ final class Barring {
         }
         int people = peopleAmong(event, suppressed);
         for (int rest = people == 0 ? suppressed : people; rest != 0; rest &= rest - 1) {
-            erasures.raise(Objects.requireNonNull(floorOfFirst(rest, erasures, event)), event.ts(), home.edition());
+            erasures.raise(
+                    Objects.requireNonNull(floorOfFirst(rest, erasures, event)),
+                    EventTimes.timesOf(event),
+                    home.edition());
         }
         return leftOut | withCompany(event, suppressed);
     }

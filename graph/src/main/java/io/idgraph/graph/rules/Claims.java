@@ -117,8 +117,8 @@ final class Claims {
 
     private boolean hasLapsed(End a, End b, PairRecord retraction) {
         return retraction.mark() < horizonOf(a, b)
-                || home.erasures().covers(a.array, a.offset, retraction.mark())
-                || home.erasures().covers(b.array, b.offset, retraction.mark());
+                || home.erasures().coversAllUpTo(a.array, a.offset, retraction.mark())
+                || home.erasures().coversAllUpTo(b.array, b.offset, retraction.mark());
     }
 
     /** Forgets a pair whose mark a horizon or a floor covers. If it was linked, the caller removes its edge. */

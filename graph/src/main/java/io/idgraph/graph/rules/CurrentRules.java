@@ -43,7 +43,7 @@ final class CurrentRules implements Rulebook {
     }
 
     @Override
-    public void apply(EventCursor event) {
+    public void apply(EventCursor event, boolean isResent) {
         for (int i = 0; event.op().changesProfiles() && i < workspace.draftCount(); i++) {
             upgrade(workspace.draft(i));
         }
@@ -55,10 +55,10 @@ final class CurrentRules implements Rulebook {
             decision.effects().add(home.position(), event);
         }
         switch (event.op()) {
-            case LINK, RELEASE, RETRY -> linker().apply(event);
+            case LINK, RELEASE, RETRY -> linker().apply(event, isResent);
             case UNLINK -> cutter().unlink(event);
             case HOLD -> cutter().hold(event);
-            case BLOCK -> withBlocksListed(() -> cutter().block(event.ts()));
+            case BLOCK -> withBlocksListed(() -> cutter().block(event));
             case PART -> cutter().part();
             case EXPIRE -> remover().expire(Objects.requireNonNull(event.id()), event.ts());
             case UNBLOCK -> withBlocksListed(() -> unblock(event));
@@ -105,7 +105,12 @@ final class CurrentRules implements Rulebook {
             End end = workspace.end(i);
             if (!home.blocklist().lift(end.identifier(), event.ts(), undatedAt)) {
                 anyStale = true;
-            } else if (end.exists() && home.policy().autoRepair()) {
+                continue;
+            }
+            if (home.edition().isAtLeast(Edition.FIFTH)) {
+                home.blocklist().dateLift(end.identifier(), event.ts());
+            }
+            if (end.exists() && home.policy().autoRepair()) {
                 home.repairs()
                         .retries()
                         .add(new RepairTask(RepairTask.Cause.UNBLOCK, end.identifier(), home.position()));

@@ -17,6 +17,7 @@ import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.TaskList;
+import io.idgraph.graph.state.Times;
 import io.idgraph.graph.table.Fingerprint;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ final class Eraser {
     private final Set<Identifier> heldPartners = new HashSet<>();
     private List<End> named = List.of();
     private long ts;
+    private Times covered = Times.NONE;
     private boolean onlyNamed;
     private boolean suppresses;
     private boolean datesSuppressions;
@@ -54,11 +56,13 @@ final class Eraser {
 
     void erase(EventCursor event) {
         ts = event.ts();
+        boolean isFifth = home.edition().isAtLeast(Edition.FIFTH);
+        boolean isOfRestore = Fingerprint.isAt(event.array(), event.identifierOffset(0));
+        String id = Objects.requireNonNull(event.id());
+        covered = isFifth && isOfRestore ? Bars.timesOf(id, ts) : Times.upTo(ts);
         onlyNamed = event.is(Flags.ONLY_NAMED);
         suppresses = event.is(Flags.SUPPRESS);
-        datesSuppressions = home.edition().isAtLeast(Edition.FIFTH)
-                && (!Fingerprint.isAt(event.array(), event.identifierOffset(0))
-                        || Bars.datesASuppression(Objects.requireNonNull(event.id())));
+        datesSuppressions = isFifth && (!isOfRestore || Bars.datesASuppression(id));
         heldPartners.clear();
         long removedBefore = home.counters().removedIdentifiers;
         List<End> ends = IntStream.range(0, workspace.endCount())
@@ -67,7 +71,7 @@ final class Eraser {
         named = ends.stream().filter(End::exists).toList();
         // A fingerprint is not what its member's pairs are stored under.
         named.forEach(end -> end.pointAtMember(end.draft(), end.member, home.edition()));
-        ends.stream().filter(end -> !end.exists()).forEach(end -> giveFloor(end.identifier(), ts, suppresses));
+        ends.stream().filter(end -> !end.exists()).forEach(end -> giveFloor(end.identifier(), covered, suppresses));
         if (onlyNamed) {
             steps.repeat(named.size(), i -> prepare(named.get(i)));
             steps.repeat(named.size(), i -> remover.remove(named.get(i)));
@@ -83,18 +87,18 @@ final class Eraser {
     private void prepare(End target) {
         boolean suppressed = suppresses && (target.kind.isPerson() || isNamed(target));
         Identifier identifier = target.identifier();
-        long floor = Math.max(ts, lastSeen(target));
+        Times floor = covered.and(timesUpTo(target, lastSeen(target)));
         giveFloor(identifier, floor, suppressed);
         if (home.lookupCoverage().hasBegun()) {
             LookupEntry.remove(decision.slice(), lookupKeys.keyOf(identifier));
         }
         decision.work().addFullEvent();
         heldPairs.dropAllOf(target, (partner, mark) -> {
-            if (mark > floor) {
-                home.erasures().erase(identifier, mark, suppressed);
+            if (!floor.include(mark)) {
+                home.erasures().erase(identifier, timesUpTo(target, mark), suppressed);
             }
             if (isTarget(partner)) {
-                home.erasures().erase(partner.identifier(), mark, false);
+                home.erasures().erase(partner.identifier(), timesUpTo(partner, mark), false);
             } else if (heldPartners.size() <= Erasure.PARTNERS_LISTED_MAX
                     && named.stream().allMatch(end -> end.edgeTo(partner) == Edges.ABSENT)) {
                 heldPartners.add(partner.profile().members().get(partner.member));
@@ -113,7 +117,13 @@ final class Eraser {
                 : Sightings.last(target.profile(), target.member);
     }
 
-    private void giveFloor(Identifier identifier, long floor, boolean suppressed) {
+    private Times timesUpTo(End end, long highest) {
+        return home.edition().isAtLeast(Edition.FIFTH)
+                ? home.eventTimes().usedBy(end.key, highest)
+                : Times.upTo(highest);
+    }
+
+    private void giveFloor(Identifier identifier, Times floor, boolean suppressed) {
         home.erasures().erase(identifier, floor, suppressed);
         if (suppressed && datesSuppressions) {
             home.erasures().dateSuppression(identifier, ts);

@@ -42,6 +42,7 @@ final class Linker {
     private final Effects.Writer effects;
     private final Work work;
     private final Steps steps;
+    private boolean isResent;
     private boolean anyHeld;
     private boolean anyStale;
     private boolean isEffective;
@@ -66,7 +67,8 @@ final class Linker {
     }
 
     /** Applies the event that is in the workspace. */
-    void apply(EventCursor event) {
+    void apply(EventCursor event, boolean hasComeBefore) {
+        isResent = hasComeBefore;
         if (event.op() != Op.RETRY) {
             merger.seeEnds(event);
         }
@@ -162,7 +164,7 @@ final class Linker {
         if (link.ts() <= past.mark()) {
             return null;
         }
-        if (past.isStored() && (link.is(Flags.UNSURE) || ignoredTimes.include(link.ts(), a, b))) {
+        if (past.isStored() && (isResent || link.is(Flags.UNSURE) || ignoredTimes.include(link.ts(), a, b))) {
             claims.retract(a, b, null, past.afterUnsureLink(link.ts()));
             return null;
         }
@@ -175,8 +177,8 @@ final class Linker {
     /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */
     private Claim linkAgain(EventCursor link, End a, End b, Claim before) {
         boolean vouched = link.is(Flags.CONFIRMED);
-        // A fast clock makes no later day.
-        long sureTs = link.is(Flags.UNSURE) ? before.mark() : link.ts();
+        // A fast clock makes no later day, and nor does a new stamp.
+        long sureTs = (isResent && before.isHeld()) || link.is(Flags.UNSURE) ? before.mark() : link.ts();
         Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, vouched));
         boolean isNews = link.ts() > before.mark()
                 || (claim.flags() != before.flags()

@@ -64,6 +64,9 @@ public final class Rules {
     /** What is left out of the current event. Until it is applied in full, it is taken for a repeat. */
     private int leftOut;
 
+    /** Whether the current event is a link whose ID has come before. */
+    private boolean isResent;
+
     private Rules(Home home, Slice slice) {
         this.home = home;
         this.slice = slice;
@@ -130,8 +133,7 @@ public final class Rules {
         for (Scouted next = lookAhead.nextEvent(workBudget - work.units());
                 next != null;
                 next = lookAhead.nextEvent(workBudget - work.units())) {
-            home.counters().position++;
-            leftOut = home.leftOutOfRepeat(next.event);
+            begin(next.event);
             if (applyHinted(next, hints) || applyGuessed(next, hints)) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
@@ -158,8 +160,7 @@ public final class Rules {
         outcomes.start(firstPosition);
         long[] keys = new long[Event.IDENTIFIERS_MAX];
         for (EventCursor event = batch.cursor(firstEvent); work.units() < workBudget && event.next(); ) {
-            home.counters().position++;
-            leftOut = home.leftOutOfRepeat(event);
+            begin(event);
             if (settled.take(event, leftOut)) {
                 passSettled(event);
             } else if (applyRepeat(event, hashAndGuess(event, keys))) {
@@ -174,6 +175,18 @@ public final class Rules {
             }
         }
         return finish(batch);
+    }
+
+    private void begin(EventCursor event) {
+        home.counters().position++;
+        leftOut = home.leftOutOfRepeat(event);
+        if (home.edition().isAtLeast(Edition.FIFTH)) {
+            home.eventTimes().note(event);
+            if (event.op() == Op.ERASE) {
+                home.erasures().begin(null);
+            }
+            isResent = event.hasId() && event.op() == Op.LINK && buffers.recentLinks.add(home, event);
+        }
     }
 
     private void passSettled(EventCursor link) {
@@ -293,7 +306,7 @@ public final class Rules {
         if (opHash != null && !hasTerms(event)) {
             slice.addOp(opHash);
         }
-        leftOut = home.mayRemove() ? Barring.screen(home, event, home.leftOutOf(event)) : 0;
+        leftOut = home.mayRemove() ? Barring.screen(home, event, home.leftOutOf(event), isResent) : 0;
         if (leftOut != 0 && !Barring.admit(home, event, leftOut, outcomes)) {
             return;
         }
@@ -329,7 +342,7 @@ public final class Rules {
             slice.addOp(opHash(slice.keys(), event));
         }
         prepare(decision, event.op());
-        Objects.requireNonNull(rulebook).apply(event);
+        Objects.requireNonNull(rulebook).apply(event, isResent);
     }
 
     /** Only a link or a release teaches a profile an address. */

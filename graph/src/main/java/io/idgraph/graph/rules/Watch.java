@@ -116,8 +116,11 @@ final class Watch {
     /** An erasure takes an identifier's history, so one that comes back may have been anybody's. */
     private boolean isContested(End end, long history, Kind partner, boolean doubted) {
         boolean metTwo = History.everPaired(history, partner) > 1 && !doubted;
-        return (metTwo || (isFifth() && home.erasures().floorOf(end.array, end.offset) != null))
-                && home.limits().isWeak(end.array, end.offset);
+        return (metTwo || (isFifth() && hasLostHistory(end))) && home.limits().isWeak(end.array, end.offset);
+    }
+
+    private boolean hasLostHistory(End end) {
+        return home.erasures().floorOf(end.array, end.offset) != null || new SharedBeforeExpiry(home).includes(end);
     }
 
     /** Such a pair contests nothing, since parting her from her email would leave its place to the recipient. */

@@ -379,6 +379,19 @@ public class Slice implements AutoCloseable {
         return store.records(table).contains(key);
     }
 
+    /** For the tables that the home uses in its own ways. It is empty if there is none, and valid until the next read. */
+    public ByteReader record(Table table, long key) {
+        return store.read(table, key);
+    }
+
+    public void putRecord(Table table, long key, ByteWriter record) {
+        store.put(table, key, record.array(), 0, record.size());
+    }
+
+    public void deleteRecord(Table table, long key) {
+        store.delete(table, key);
+    }
+
     public void apply(byte[] mutations) {
         apply(new ByteReader(mutations));
     }

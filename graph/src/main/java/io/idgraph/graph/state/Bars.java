@@ -11,15 +11,26 @@ import io.idgraph.wire.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Horizons and floors, which keep out what a tenant has removed. No way of going back may lose them. */
 public record Bars(Horizons horizons, List<Floor> floors) {
     private static final String ID_START = "auto-restore-";
     private static final String DATED_ID_START = ID_START + "suppression-";
+    private static final Pattern ID_WITH_GAP = Pattern.compile(ID_START + "[0-9]+-gap-([0-9]{1,18})-([0-9]{1,18})");
 
     /** Whether a restore's erasure with this ID has its suppression's time. The others have their floors'. */
     public static boolean datesASuppression(String id) {
         return id.startsWith(DATED_ID_START);
+    }
+
+    /** What an erasure covers by itself. The ID of a restore's has the gap in its floor. */
+    public static Times timesOf(String id, long ts) {
+        Matcher gap = ID_WITH_GAP.matcher(id);
+        return gap.matches()
+                ? new Times(Long.parseLong(gap.group(1)), Long.parseLong(gap.group(2)), ts)
+                : Times.upTo(ts);
     }
 
     public static Bars read(ByteReader in) {
@@ -49,9 +60,15 @@ public record Bars(Horizons horizons, List<Floor> floors) {
                     : isSuppressed;
             List<Identifier> named = List.of(floor.of().asIdentifier());
             boolean suppressesUndated = suppresses && floor.suppressedAt() == Floor.UNDATED;
-            if (own == null || own.ts() < floor.ts() || (suppresses && !isSuppressed)) {
+            Times times = floor.times();
+            String gap = times.haveGap() ? "-gap-" + times.allUpTo() + "-" + times.spanStart() : "";
+            if (own == null || !own.times().and(times).equals(own.times()) || (suppresses && !isSuppressed)) {
                 entries.add(new Event(
-                        Op.ERASE, id, floor.ts(), named, Flags.ONLY_NAMED | (suppressesUndated ? Flags.SUPPRESS : 0)));
+                        Op.ERASE,
+                        id + gap,
+                        floor.ts(),
+                        named,
+                        Flags.ONLY_NAMED | (suppressesUndated ? Flags.SUPPRESS : 0)));
             }
             if (suppresses && floor.suppressedAt() > (own == null ? Floor.UNDATED : own.suppressedAt())) {
                 entries.add(new Event(

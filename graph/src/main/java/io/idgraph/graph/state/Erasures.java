@@ -1,5 +1,6 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -39,6 +40,7 @@ public final class Erasures {
     private long latest;
     private long lastMention;
     private long concealedThrough;
+    private @Nullable EventBatch begun;
 
     // Not stored: the changes after a position, which spare most walks the whole table.
     private final LongArrayList recentKeys = new LongArrayList(0);
@@ -80,6 +82,16 @@ public final class Erasures {
         concealedThrough = Math.clamp(position, concealedThrough, latest);
     }
 
+    /** The erasure that has lost some of its held pairs, and is not in the log yet. */
+    public @Nullable EventBatch begun() {
+        return begun;
+    }
+
+    /** Takes no position. Null says that it has come. */
+    public void begin(@Nullable EventBatch erasure) {
+        begun = erasure;
+    }
+
     public void noteMention() {
         lastMention = counters.position;
     }
@@ -118,10 +130,10 @@ public final class Erasures {
         return floor != null && floor.state() != Floor.State.RETURNED;
     }
 
-    /** Whether the packed identifier here has a floor at or above this time. */
-    public boolean covers(byte[] packed, int offset, long ts) {
+    /** Whether the packed identifier here has a floor that covers this time and all earlier ones. */
+    public boolean coversAllUpTo(byte[] packed, int offset, long ts) {
         Floor floor = ts > highestFloor ? null : floorOf(packed, offset);
-        return floor != null && ts <= floor.ts();
+        return floor != null && ts <= floor.times().allUpTo();
     }
 
     /** The floors of the identifiers with this key. */
@@ -156,7 +168,7 @@ public final class Erasures {
     }
 
     /** For an identifier that is no member, or is about to be removed. A suppression stays. */
-    public void erase(Identifier identifier, long ts, boolean suppresses) {
+    public void erase(Identifier identifier, Times times, boolean suppresses) {
         Fingerprint fingerprint = Fingerprint.of(table.keys(), identifier);
         Floor old = floorOf(fingerprint);
         boolean wasSuppressed = old != null && old.state() == Floor.State.SUPPRESSED;
@@ -166,15 +178,16 @@ public final class Erasures {
         first = isEmpty() ? latest : first;
         put(
                 old == null
-                        ? new Floor(fingerprint, latest, List.of(new Floor.Period(latest, ts, state)))
-                        : old.after(latest, ts, state).allErased());
+                        ? new Floor(fingerprint, latest, List.of(new Floor.Period(latest, times, state)))
+                        : old.after(latest, times, state).allErased());
         unlistBlock(identifier);
     }
 
     /** For a link that a suppression has refused, so that it stays refused afterwards. */
-    public void raise(Floor floor, long ts, Edition edition) {
-        Floor raised = floor.after(counters.position, ts, floor.state());
-        put(edition.isAtLeast(Edition.FIFTH) ? raised : raised.allErased());
+    public void raise(Floor floor, Times times, Edition edition) {
+        boolean isFifth = edition.isAtLeast(Edition.FIFTH);
+        Floor raised = floor.after(counters.position, isFifth ? times : Times.upTo(times.last()), floor.state());
+        put(isFifth ? raised : raised.allErased());
     }
 
     /** For one that has just been suppressed. */
@@ -191,7 +204,7 @@ public final class Erasures {
                 return false;
             }
             suppressed--;
-            put(floor.after(counters.position, Marks.NONE, Floor.State.ERASED));
+            put(floor.after(counters.position, Times.NONE, Floor.State.ERASED));
         }
         return true;
     }
@@ -200,7 +213,7 @@ public final class Erasures {
     public void noteCreated(byte[] packed, int offset) {
         Floor floor = floorOf(packed, offset);
         if (floor != null) {
-            put(floor.after(counters.position, Marks.NONE, Floor.State.RETURNED));
+            put(floor.after(counters.position, Times.NONE, Floor.State.RETURNED));
             highestReturnedFloor = Math.max(highestReturnedFloor, floor.ts());
             listBlock(Identifier.at(packed, offset));
         }
@@ -248,7 +261,8 @@ public final class Erasures {
         int leftOut = 0;
         for (int i = 0; event.ts() <= highestFloor && i < event.identifierCount(); i++) {
             int offset = event.identifierOffset(i);
-            if (covers(event.array(), offset, event.ts())) {
+            if (floorOf(event.array(), offset) instanceof Floor floor
+                    && floor.times().include(event.ts())) {
                 leftOut |= PackedIdentifier.countsAs(event.array(), offset).isPerson()
                         ? (1 << event.identifierCount()) - 1
                         : 1 << i;

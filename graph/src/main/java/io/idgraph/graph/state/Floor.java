@@ -38,11 +38,32 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
         RETURNED
     }
 
-    /** From this position on, links and releases up to this time leave the identifier out. */
-    public record Period(long position, long ts, State state) {}
+    /** From this position on, links and releases with these times leave the identifier out. */
+    public record Period(long position, Times times, State state) {
+        /** Announces times that have a gap, where the state would be. */
+        private static final int WITH_GAP = 0x7F;
+
+        public Period(long position, long ts, State state) {
+            this(position, Times.upTo(ts), state);
+        }
+
+        private static Period read(ByteReader in, long changedAt) {
+            long position = changedAt + in.zigzag();
+            Times all = Times.upTo(in.zigzag());
+            return new Period(position, in.skipIf(WITH_GAP) ? Times.read(in) : all, in.constant(STATES));
+        }
+
+        private void writeTo(ByteWriter out, long changedAt) {
+            out.zigzag(position - changedAt).zigzag(times.last());
+            if (times.haveGap()) {
+                times.writeTo(out.u8(WITH_GAP));
+            }
+            out.constant(state);
+        }
+    }
 
     public Floor(Fingerprint of, long changedAt, List<Period> periods) {
-        this(of, changedAt, periods, UNDATED, periods.getLast().ts);
+        this(of, changedAt, periods, UNDATED, periods.getLast().times.last());
     }
 
     public static Floor read(ByteReader in) {
@@ -54,7 +75,11 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
     }
 
     public long ts() {
-        return periods.getLast().ts;
+        return times().last();
+    }
+
+    public Times times() {
+        return periods.getLast().times;
     }
 
     public State state() {
@@ -65,7 +90,7 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
     public boolean conceals(long position, Event entry) {
         Period before = periodAt(position - 1);
         return before != null
-                && ((entry.op().sees() && entry.ts() <= before.ts)
+                && ((entry.op().sees() && before.times.include(entry.ts()))
                         || (before.state != State.RETURNED
                                 && Objects.requireNonNull(periodAt(position)).state != State.RETURNED));
     }
@@ -74,12 +99,16 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
         long changedAt = in.varint();
         long suppressedAt = in.skipIf(DATED) ? in.zigzag() : UNDATED;
         Long erasedTs = in.skipIf(DATED) ? in.zigzag() : null;
-        List<Period> periods =
-                in.list(from -> new Period(changedAt + from.zigzag(), from.zigzag(), from.constant(STATES)));
+        List<Period> periods = in.list(from -> Period.read(from, changedAt));
         if (periods.isEmpty()) {
             throw new MalformedException("a floor has no time");
         }
-        return new Floor(of, changedAt, periods, suppressedAt, erasedTs == null ? periods.getLast().ts : erasedTs);
+        return new Floor(
+                of,
+                changedAt,
+                periods,
+                suppressedAt,
+                erasedTs == null ? periods.getLast().times.last() : erasedTs);
     }
 
     ByteWriter writeBody(ByteWriter out) {
@@ -90,17 +119,14 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
         if (erasedTs != ts()) {
             out.u8(DATED).zigzag(erasedTs);
         }
-        return out.list(
-                periods,
-                (period, to) ->
-                        to.zigzag(period.position - changedAt).zigzag(period.ts).constant(period.state));
+        return out.list(periods, (period, to) -> period.writeTo(to, changedAt));
     }
 
-    /** The time only rises. */
-    Floor after(long position, long newTs, State state) {
+    /** Its times only grow. */
+    Floor after(long position, Times more, State state) {
         List<Period> next = new ArrayList<>(periods);
         boolean staysAbsent = state != State.RETURNED && state() != State.RETURNED;
-        next.add(new Period(staysAbsent ? next.removeLast().position : position, Math.max(ts(), newTs), state));
+        next.add(new Period(staysAbsent ? next.removeLast().position : position, times().and(more), state));
         if (next.size() > PERIODS_MAX) {
             next.subList(1, 3).clear();
         }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of a tenant's state that is never spread: what any event may need, and the giant profiles. */
 public final class Home implements AutoCloseable {
     /** What a checkpoint chunk holds, as its first byte. The ordinals are stored. */
-    private enum Chunk {
+    enum Chunk {
         SUMMARY,
         BLOCKLIST,
         GIANTS,
@@ -59,6 +60,7 @@ public final class Home implements AutoCloseable {
     private final Slice giants;
     private final Blocklist blocklist;
     private final Erasures erasures;
+    private final EventTimes eventTimes;
     private final GiantLine giantLine = new GiantLine();
     private final RepairQueue repairs = new RepairQueue();
     private final SharedRates sharedRates = new SharedRates();
@@ -86,6 +88,7 @@ public final class Home implements AutoCloseable {
         giants = Slice.forGiants(keys, memory);
         blocklist = new Blocklist(keys);
         erasures = new Erasures(giants, counters, blocklist);
+        eventTimes = new EventTimes(giants);
         spareGiant = new SpareGiant(keys);
     }
 
@@ -105,6 +108,9 @@ public final class Home implements AutoCloseable {
 
     /** Leaves a gap: the next entry and the next profile ID follow these. Only between events. */
     public void skipTo(long position, long id) {
+        if (position > counters.position && counters.position > 0) {
+            eventTimes.noteRecovery();
+        }
         counters.position = position;
         counters.lastId = id;
     }
@@ -167,6 +173,10 @@ public final class Home implements AutoCloseable {
             horizons = horizons.raised(type, ts);
             counters.noteBar(ts, position());
         }
+    }
+
+    public EventTimes eventTimes() {
+        return eventTimes;
     }
 
     public Erasures erasures() {
@@ -234,6 +244,7 @@ public final class Home implements AutoCloseable {
     /** Takes the next position, and checks nothing. For replaying a log, which has whole policies. */
     public void replacePolicy(Policy next) {
         counters.position++;
+        eventTimes.follow(policy, next);
         setPolicy(next);
         if (edition().isAtLeast(Edition.FOURTH)) {
             repairs.takeOverFormer();
@@ -322,7 +333,7 @@ public final class Home implements AutoCloseable {
 
     /** The state at this moment, in chunks that must reach {@link #restore} of an empty home in the same order. */
     public Scan scan() {
-        return scanOf(new ArrayDeque<>(chunksBesideGiants()));
+        return new HomeScan(new ArrayDeque<>(chunksBesideGiants()), giants.scan());
     }
 
     /** All of its state that is not in {@link #giants}, as a checkpoint has it. */
@@ -350,30 +361,6 @@ public final class Home implements AutoCloseable {
         });
         tasks.forEach(chunk -> ready.add(chunk.toBytes()));
         return ready;
-    }
-
-    private Scan scanOf(ArrayDeque<byte[]> ready) {
-        Scan giantsScan = giants.scan();
-        return new Scan() {
-            @Override
-            public byte @Nullable [] next() {
-                if (!ready.isEmpty()) {
-                    return ready.remove();
-                }
-                byte[] chunk = giantsScan.next();
-                return chunk == null
-                        ? null
-                        : new ByteWriter(1 + chunk.length)
-                                .constant(Chunk.GIANTS)
-                                .raw(chunk)
-                                .array();
-            }
-
-            @Override
-            public void close() {
-                giantsScan.close();
-            }
-        };
     }
 
     /** Replaces the coverage that the earlier chunks of a {@link #scan} gave. */
@@ -455,6 +442,9 @@ public final class Home implements AutoCloseable {
                 out.varint(0);
             }
         }
+        if (edition.isAtLeast(Edition.FIFTH)) {
+            eventTimes.writeTo(out.optional(erasures.begun(), EventBatch::writeTo));
+        }
         return out.toBytes();
     }
 
@@ -478,6 +468,10 @@ public final class Home implements AutoCloseable {
                 counters.highestBar = in.zigzag();
                 erasures.restore(in, edition());
             }
+        }
+        if (edition.isAtLeast(Edition.FIFTH)) {
+            erasures.begin(in.optional(from -> EventBatch.of(from.blob())));
+            eventTimes.restore(in);
         }
     }
 }

@@ -105,6 +105,10 @@ public final class Keys {
         return permute(counter ^ idSalt);
     }
 
+    public long hash(byte[] bytes, int from, int to) {
+        return shortHash.hashBytesToLong(bytes, from, to - from);
+    }
+
     public OpHash op(byte[] bytes, int offset, int length) {
         Hasher128 hasher = longHash;
         if (hasher == null) {

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <p>A row is an event and its result, with the entries of repair after semicolons. A third cell has all profiles and
  * redirects, numbered as they first appear, or is blank if they are unchanged. {@code confirm} is a confirmed link, and
- * {@code C1..9} makes nine events, of which the last shows its result. An event's text is its ID. Without {@code ts=}
+ * {@code C1..9} makes nine events, of which the last shows its result. An event's text is its ID, but a link has none. Without {@code ts=}
  * it is later than the row before.
  *
  * <p>Other rows set a policy field, begin the next {@code day}, {@code note} a profile's ID, or {@code expect} facts:
@@ -180,7 +180,7 @@ class ScenarioTest {
                         Flags.NONE)
                 : new Event(
                         op,
-                        text.replace("#", ""),
+                        op == Op.LINK ? null : text.replace("#", ""),
                         ts,
                         named,
                         confirmed ? Flags.CONFIRMED : verb.equals("drop") ? Flags.ONLY_NAMED : Flags.NONE);

@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
@@ -12,6 +13,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.testkit.model.Identifiers;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -98,6 +100,42 @@ class UnnoticedHubsTest {
         assertThat(tenant.together("phone:+14155550163", "phone:+14155550164")).isFalse();
     }
 
+    @Test
+    void aStockIdNamesNoDevice() {
+        assertThat(Stream.of(
+                        "device:To be filled by O.E.M.",
+                        "idfa:xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx",
+                        "cookie:disabled"))
+                .allMatch(each -> linkFlaw(each) == Flaw.PLACEHOLDER);
+        assertThat(linkFlaw("login:emulator")).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it may be a customer's chosen name", withExceptions = AssertionError.class)
+    void aLoginThatEveryVisitorGetsIsLeftOut() {
+        assertThat(linkFlaw("login:visitor")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it may be what a program prints for nobody", withExceptions = AssertionError.class)
+    void aCustomerWhoIsCalledNilIsLinked() {
+        assertThatCode(() -> assertThat(linkFlaw("login:nil")).isNull()).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first edition neither counted nor listed them", withExceptions = AssertionError.class)
+    void hashesThatWereRetractedBeforeAnUpgradeCountTowardsAHub() {
+        tenant.home.changePolicy(PolicyChange.NONE.underFirstEdition());
+        visitKiosk(0, 1);
+        tenant.apply(LocalTenant.event(
+                Op.UNLINK, "u", START, "device:kiosk", Identifiers.hashed("email:guest0@example.com")));
+        tenant.home.changePolicy(PolicyChange.upgrade(START));
+
+        visitKiosk(1, 20);
+
+        assertThat(tenant.repair()).extracting(Event::op).contains(Op.BLOCK);
+    }
+
     private void visitKiosk(int first, int end) {
         IntStream.range(first, end)
                 .mapToObj(i -> Identifiers.hashed("email:guest" + i + "@example.com"))
@@ -107,6 +145,6 @@ class UnnoticedHubsTest {
     private static @Nullable Flaw linkFlaw(String identifier) {
         Normaliser normaliser = Normaliser.of(Policy.DEFAULT.spelling());
         normaliser.parse(identifier);
-        return normaliser.linkFlaw();
+        return normaliser.strictLinkFlaw();
     }
 }

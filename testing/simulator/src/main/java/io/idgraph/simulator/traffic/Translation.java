@@ -151,7 +151,8 @@ final class Translation {
                         .withEmails(policy.confirmEmails(), policy.hashedEmails())
                         .withWeakJoins(WeakJoins.valueOf(policy.weakJoins().name()));
         };
-        return new io.idgraph.testkit.history.LogEntry(logged.position(), entry);
+        return new io.idgraph.testkit.history.LogEntry(
+                logged.position(), entry, logged.origin() instanceof Origin origin ? origin.receivedAt() : 0);
     }
 
     /** A restore erases by fingerprints, which only the tenant's seed can match with identifiers. */

@@ -42,7 +42,10 @@ final class Concealed {
                                                 .flatMap(ts -> byTime.getOrDefault(ts, Set.of()).stream()))
                                 .filter(sent -> fits(sent, shown))
                                 .findFirst()
-                                .map(sent -> new LogEntry(logged.position(), shown.with(sent.id(), sent.identifiers())))
+                                .map(sent -> new LogEntry(
+                                        logged.position(),
+                                        shown.with(sent.id(), sent.identifiers()),
+                                        logged.receivedAt()))
                                 .orElse(logged)
                         : logged)
                 .toList();

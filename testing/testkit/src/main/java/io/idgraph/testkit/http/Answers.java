@@ -43,7 +43,10 @@ public final class Answers {
     }
 
     public static LogEntry logEntry(JsonNode json) {
-        return new LogEntry(number(json, "position"), text(json, "op").equals("policy") ? policy(json) : event(json));
+        return new LogEntry(
+                number(json, "position"),
+                text(json, "op").equals("policy") ? policy(json) : event(json),
+                json.path("received_at").asLong());
     }
 
     public static List<Change<String>> changes(Response response) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What each op does to one pair. */
 final class Claims {
     private static final long DAY_MILLIS = 86_400_000;
-    private static final long FIRST_DATE = 100_000_000_000L;
+    static final long FIRST_DATE = 100_000_000_000L;
 
     /**
      * It outlives a later link.
@@ -25,12 +25,16 @@ final class Claims {
     }
 
     private final Map<Pair, Retraction> retractions = new HashMap<>();
+    private final Set<String> sharedBeforeExpiry = new HashSet<>();
     private final Set<Claim> held = new HashSet<>();
     private final Profiles profiles;
     private final Blocks blocks;
     private final Repair repair;
     private final Horizons horizons;
     private final Floors floors;
+    /** Whether the current link's ID has come before. */
+    boolean isResent;
+
     private Holds holds = new Holds(Policy.DEFAULT);
 
     Claims(Profiles profiles, Blocks blocks, Repair repair, Horizons horizons, Floors floors) {
@@ -60,6 +64,11 @@ final class Claims {
             return;
         }
         Claim claim = find(keys);
+        Retraction last = retractionOf(keys);
+        if (claim == null && isResent && !last.equals(Retraction.NONE)) {
+            retractions.put(keys, new Retraction(link.ts(), last.date(), last.counted(), last.doubted()));
+            return;
+        }
         if (claim == null) {
             claim = claimOf(keys, Long.MIN_VALUE);
             claim.doubted = !link.confirmed() && (retractionOf(keys).doubted() || holds.isDoubtful(claim, subject));
@@ -69,7 +78,9 @@ final class Claims {
         if (link.ts() <= claim.mark && !vouches) {
             return;
         }
-        boolean isAnotherDay = claim.mark >= FIRST_DATE && link.ts() / DAY_MILLIS > claim.mark / DAY_MILLIS;
+        boolean isAnotherDay = !(isResent && claim.isHeld())
+                && claim.mark >= FIRST_DATE
+                && link.ts() / DAY_MILLIS > claim.mark / DAY_MILLIS;
         if (!claim.confirmed && (vouches || isAnotherDay)) {
             claim.confirmed = true;
             repair.suspect(claim);
@@ -109,12 +120,13 @@ final class Claims {
     }
 
     /** Returns the pair if it was linked. The caller disconnects it. */
-    Stream<Claim> retract(Pair keys, Event unlink) {
+    Stream<Claim> retract(Pair keys, Event unlink, LostSpan lostSpan) {
         long ts = unlink.ts();
         boolean reverts = unlink.saysItWas("new");
         Retraction last = retractionOf(keys);
         Claim claim = find(keys);
-        long mark = Math.max(ts, claim == null ? last.mark() : claim.mark);
+        boolean isOvertaken = claim != null && lostSpan.isOvertaken(unlink, keys.stronger(), claim.mark);
+        long mark = Math.max(ts, claim == null || isOvertaken ? last.mark() : claim.mark);
         long date = Math.max(last.date(), ts < FIRST_DATE ? mark : ts);
         boolean doubted = !reverts && (unlink.saysItWas("doubted") || (claim == null && last.doubted()));
         retractions.put(keys, new Retraction(mark, date, last.counted() || (claim != null && !reverts), doubted));
@@ -128,10 +140,25 @@ final class Claims {
         if (reverts && !last.counted()) {
             claim.first.uncountPartner(claim.second);
             claim.second.uncountPartner(claim.first);
+        } else if (isOvertaken) {
+            Claim newer = claimOf(keys, claim.mark);
+            newer.doubted = claim.doubted;
+            newer.first.claims.put(newer.second, newer);
+            newer.second.claims.put(newer.first, newer);
+            newer.reason = Objects.requireNonNullElse(claim.reason, HoldReason.SHARED);
+            newer.deferred = newer.reason == HoldReason.BLOCKED;
+            held.add(newer);
         } else {
             claim.ends().forEach(end -> end.retracted++);
         }
         return Stream.of(claim).filter(Claim::isLinked);
+    }
+
+    void noteExpiry(Member member) {
+        if (member.level(holds.policy()) != Level.STRONG
+                && Stream.of("login", "email", "phone").anyMatch(kind -> member.everPairedWith(kind) > 1)) {
+            sharedBeforeExpiry.add(member.key);
+        }
     }
 
     void delete(Claim claim) {
@@ -192,7 +219,9 @@ final class Claims {
     private void contest(Member end, Member partner, boolean mayBeAGift) {
         if (!end.contested
                 && (partner.isLoginOrEmail() || partner.is("phone"))
-                && ((end.everPairedWith(partner.kind) > 1 && !mayBeAGift) || floors.has(end.key))
+                && ((end.everPairedWith(partner.kind) > 1 && !mayBeAGift)
+                        || floors.has(end.key)
+                        || sharedBeforeExpiry.contains(end.key))
                 && end.level(holds.policy()) != Level.STRONG) {
             end.contested = true;
             repair.suspect(end);

@@ -46,7 +46,7 @@ final class Floors {
                 .toList();
     }
 
-    private static boolean isPerson(String key) {
+    static boolean isPerson(String key) {
         return Identifiers.rank(key) <= 1;
     }
 }

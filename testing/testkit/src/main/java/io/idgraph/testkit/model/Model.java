@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One tenant. Give it the log, entry by entry, and ask it what the system should have answered. */
 public final class Model {
     private static final int IDENTIFIERS_MAX = 16;
+    private static final long LEAP_MIN = 1 << 16;
     private static final Set<Op> NEVER_DUPLICATES = EnumSet.of(Op.LINK, Op.EXPIRE, Op.CONCEAL, Op.DETACH);
 
     private final Profiles profiles = new Profiles();
@@ -27,6 +28,7 @@ public final class Model {
     private final Blocks blocks = new Blocks();
     private final Repair repair = new Repair(blocks);
     private final Horizons horizons = new Horizons();
+    private final LostSpan lostSpan = new LostSpan();
     private final Floors floors = new Floors();
     private final Claims claims = new Claims(profiles, blocks, repair, horizons, floors);
     private final Set<Event> remembered = new HashSet<>();
@@ -40,11 +42,21 @@ public final class Model {
 
     /** Applies the next log entry. An event other than a link must come with the {@code ts} that the log shows for it. */
     public Outcome apply(long at, Entry entry) {
+        return apply(at, entry, 0);
+    }
+
+    public Outcome apply(long at, Entry entry, long receivedAt) {
+        if (position > 0 && at > position + LEAP_MIN) {
+            lostSpan.noteRecovery();
+        }
         position = at;
         profiles.beginEvent(position);
         Outcome outcome = switch (entry) {
             case Policy newPolicy -> follow(newPolicy);
-            case Event event -> applyOnce(event);
+            case Event event -> {
+                lostSpan.note(event, keysOf(event), receivedAt);
+                yield applyOnce(event);
+            }
         };
         if (!policy.autoRepair()) {
             repair.forget();
@@ -243,9 +255,13 @@ public final class Model {
     }
 
     private Outcome claimWhatCounts(Event event) {
+        claims.isResent = event.op() == Op.LINK
+                && event.id() != null
+                && !remembered.add(
+                        Event.of(Op.LINK, event.id(), event.identifiers().toArray(String[]::new)));
         boolean releasesErased =
                 event.op() == Op.RELEASE && event.identifiers().stream().anyMatch(this::isErased);
-        List<String> admitted = releasesErased ? List.of() : floors.admit(keysOf(event), event.ts(), horizons);
+        List<String> admitted = releasesErased ? List.of() : floors.admit(withoutResent(event), event.ts(), horizons);
         List<String> counted = event.identifiers().stream()
                 .filter(each -> admitted.contains(spellings.key(each)))
                 .toList();
@@ -264,6 +280,17 @@ public final class Model {
         return new Outcome(outcome.status(), outcome.held(), false, ignored);
     }
 
+    /** A link that has come before brings nobody back. */
+    private List<String> withoutResent(Event link) {
+        List<String> keys = keysOf(link);
+        List<String> gone = keys.stream()
+                .filter(key -> claims.isResent && erased.contains(key))
+                .toList();
+        return gone.stream().anyMatch(Floors::isPerson)
+                ? List.of()
+                : keys.stream().filter(key -> !gone.contains(key)).toList();
+    }
+
     /** Repair is not told of the splits, so nobody gains what a removed member had. */
     private Outcome expire(Event event) {
         horizons.raise(Objects.requireNonNull(event.id()), event.ts());
@@ -278,6 +305,7 @@ public final class Model {
         List<Member> leaving = due.stream()
                 .filter(member -> member.claims.values().stream().noneMatch(Claim::isHeld))
                 .toList();
+        leaving.forEach(claims::noteExpiry);
         remove(leaving);
         return Outcome.of(Status.APPLIED);
     }
@@ -375,18 +403,22 @@ public final class Model {
     }
 
     private Outcome unlink(List<Pair> pairs, Event event) {
-        List<Claim> links =
-                pairs.stream().flatMap(pair -> claims.retract(pair, event)).toList();
+        List<Claim> links = pairs.stream()
+                .flatMap(pair -> claims.retract(pair, event, lostSpan))
+                .toList();
         repair.noteSplit(profiles.disconnect(links), position);
         return new Outcome(Status.APPLIED, Map.of(), pairs.stream().anyMatch(this::inOneProfile));
     }
 
     private Outcome block(Event event) {
-        event.identifiers().forEach(each -> blocks.add(spellings.key(each), listedAs(each), event.ts()));
-        List<Claim> links = linksOf(event).toList();
+        List<String> due = event.identifiers().stream()
+                .filter(each -> !lostSpan.isOvertaken(event, spellings.key(each), blocks.liftedAt(spellings.key(each))))
+                .toList();
+        due.forEach(each -> blocks.add(spellings.key(each), listedAs(each), event.ts()));
+        List<Claim> links = linksOf(event.with(event.id(), due)).toList();
         claims.cut(links);
         repair.noteSplit(profiles.disconnect(links), position);
-        return Outcome.of(Status.APPLIED);
+        return Outcome.of(due.equals(event.identifiers()) ? Status.APPLIED : Status.STALE);
     }
 
     private Outcome unblock(Event event) {

@@ -1,0 +1,34 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.History;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Fingerprint;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.OpHash;
+
+/** A hash of each weak identifier that had met two people when it expired, so that it introduces nobody if it returns. */
+record SharedBeforeExpiry(Home home) {
+    void note(End expired) {
+        long history = expired.history();
+        boolean metTwo = Kind.PERSONAL.stream().anyMatch(kind -> History.everPaired(history, kind) > 1);
+        if (metTwo && home.edition().isAtLeast(Edition.FIFTH) && home.limits().isWeak(expired.array, expired.offset)) {
+            home.giants().addOp(hashOf(expired));
+        }
+    }
+
+    boolean includes(End end) {
+        return home.mayRemove()
+                && home.giants().contains(Table.OPS, end.key)
+                && home.giants().hasOp(hashOf(end));
+    }
+
+    private OpHash hashOf(End end) {
+        return new OpHash(
+                end.key << (Long.SIZE - Keys.BITS),
+                Fingerprint.of(home.keys(), end.identifier()).digest());
+    }
+}

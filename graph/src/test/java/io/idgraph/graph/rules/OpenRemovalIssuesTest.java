@@ -1,0 +1,82 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.identifier;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static io.idgraph.graph.rules.LocalTenant.untimed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.slice.Table;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open faults of erasure and expiry. See journal/twins.md. */
+class OpenRemovalIssuesTest {
+    private static final long NOW = 1_767_225_600_000L;
+    private static final long DAY = 86_400_000;
+    private static final String ADA = "email:ada@example.com";
+    private static final String BROWSER = "cookie:c";
+
+    private final LocalTenant tenant = new LocalTenant();
+
+    @Test
+    @ExpectedToFail(value = "it looks like her own new account", withExceptions = AssertionError.class)
+    void aBuyerWhoNamesASuppressedEmailGetsHisProfile() {
+        tenant.apply(new Event(Op.ERASE, "e", NOW, List.of(identifier(ADA)), Flags.SUPPRESS));
+
+        tenant.apply(link(NOW + 1, "login:bob", ADA, BROWSER));
+
+        assertThat(tenant.resolve("login:bob")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first edition kept no time of a lone sighting", withExceptions = AssertionError.class)
+    void aCookieOfTheFirstEditionExpiresByItsLastLink() {
+        tenant.home.changePolicy(PolicyChange.NONE.underFirstEdition());
+        tenant.apply(link(NOW - 400 * DAY, "login:ada", BROWSER));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW));
+
+        tenant.apply(event(Op.EXPIRE, "cookie", NOW - 180 * DAY, BROWSER));
+
+        assertThat(tenant.resolve(BROWSER)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "that would take a record of every expired cookie", withExceptions = AssertionError.class)
+    void anExpiredBrowserRemembersItsOnlyLogin() {
+        tenant.apply(link(NOW, "login:ann", BROWSER), event(Op.EXPIRE, "cookie", NOW + 1, BROWSER));
+
+        tenant.apply(link(NOW + 2, "login:bob", BROWSER), link(NOW + 2, ADA, BROWSER));
+
+        assertThat(tenant.together("login:bob", ADA)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a hash does not say which horizon covers it", withExceptions = AssertionError.class)
+    void aConcealedRetractionIsFreedBeyondItsHorizon() {
+        tenant.apply(
+                link(NOW, ADA, BROWSER),
+                event(Op.UNLINK, "u", NOW + 2, ADA, BROWSER),
+                event(Op.ERASE, "e", NOW + 1, ADA));
+        tenant.conceal();
+
+        tenant.apply(event(Op.EXPIRE, "cookie", NOW + DAY, BROWSER));
+
+        assertThat(tenant.slice.size(Table.PAIRS)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a hash does not say which horizon covers it", withExceptions = AssertionError.class)
+    void soIsTheTimeOfALinkFromAVeryFastClock() {
+        tenant.apply(untimed(NOW + 60 * DAY, BROWSER));
+
+        tenant.apply(event(Op.EXPIRE, "cookie", NOW + 90 * DAY, BROWSER));
+
+        assertThat(tenant.home.giants().size(Table.OPS)).isZero();
+    }
+}
