@@ -11,6 +11,7 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.Holding;
 import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Futures;
+import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
@@ -394,6 +395,27 @@ class RestoreTest {
 
         assertThat(cluster.objection("n0", "n3").reason()).contains("not marked for the same restore");
         assertThat(cluster.control("n3").identity().isSealed()).isTrue();
+    }
+
+    @Test
+    void nodesWhoseMarkedCopiesOnlyWaitedServeAgainOnTheirOwnDisks() {
+        found(1, FOUNDERS);
+        List<String> two = List.of("n1", "n2");
+        two.forEach(node -> world.machine(node).kill());
+        for (String node : two) {
+            Drive drive = world.machine(node).drive();
+            Drive.Image own = drive.copy();
+            drive.restore(own, false);
+            cluster.markAndStart(List.of(node), "word");
+            world.runFor(10_000);
+            world.machine(node).kill();
+            drive.restore(own, true);
+        }
+
+        two.forEach(cluster::start);
+
+        cluster.awaitServing(FOUNDERS);
+        assertThat(cluster.idOf("n1")).isEqualTo(source);
     }
 
     @Test

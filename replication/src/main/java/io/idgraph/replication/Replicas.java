@@ -69,6 +69,12 @@ public interface Replicas {
      */
     CompletableFuture<Void> prepareRestarts(NavigableMap<Integer, Restart> restarts);
 
+    /**
+     * Says, before the start, that this disk promises nothing until {@link #prepareRestarts}. The directory that it stands
+     * in for then stays proven, in case the restore is called off.
+     */
+    void awaitRestarts();
+
     /** The same acceptance for a group of which no copy is left. It is reopened from here with an empty state. */
     void acceptTotalLoss(int id, List<String> members, Collection<String> gone);
 

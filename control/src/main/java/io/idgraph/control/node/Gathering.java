@@ -96,6 +96,9 @@ public final class Gathering {
     /** Calls back once this node has the directory of its present cluster, which is usually at once. */
     public void start(Replicas started, Runnable whenOver) {
         replicas = started;
+        if (identity.isSealed()) {
+            started.awaitRestarts();
+        }
         lastIncompleteMillis = platform.loop().millis();
         platform.network().listen(Network.Lane.RESTORE, (from, message) -> receive(from, new ByteReader(message)));
         tick(whenOver);

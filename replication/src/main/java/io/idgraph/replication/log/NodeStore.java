@@ -135,6 +135,14 @@ public final class NodeStore {
         loop.execute(() -> replay(recovery, others, whenDone));
     }
 
+    /** See {@link SyncNote#withhold}. Once that ends, the next sync replaces the note. */
+    public void withholdNote(boolean withholds) {
+        note.withhold(withholds);
+        if (!withholds) {
+            record.write(log.record());
+        }
+    }
+
     public BackgroundIo io() {
         return new BackgroundIo(loop, disk);
     }

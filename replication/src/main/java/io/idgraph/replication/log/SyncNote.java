@@ -24,6 +24,8 @@ final class SyncNote {
     /** Never zero, which is what releases up to 0.3.0 left in its place. */
     private final int writer;
 
+    private boolean isWithheld;
+
     SyncNote(Disk disk, String node) {
         this.disk = disk;
         this.writer = node.hashCode() << 1 | 1;
@@ -33,7 +35,15 @@ final class SyncNote {
         disk.note(new byte[Disk.NOTE_BYTES]);
     }
 
+    /** Meanwhile the note goes on vouching for the data that it was written for, so the node must promise nothing. */
+    void withhold(boolean withholds) {
+        isWithheld = withholds;
+    }
+
     void write(LogSegment newest) {
+        if (isWithheld) {
+            return;
+        }
         disk.note(new ByteWriter(Disk.NOTE_BYTES)
                 .i64(newest.link.identity())
                 .i32(Math.toIntExact(newest.number))

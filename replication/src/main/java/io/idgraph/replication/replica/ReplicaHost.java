@@ -179,7 +179,13 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public void awaitRestarts() {
+        store.withholdNote(true);
+    }
+
+    @Override
     public CompletableFuture<Void> prepareRestarts(NavigableMap<Integer, Restart> restarts) {
+        store.withholdNote(false);
         store.forgetRunsOfPeers();
         List<Integer> held = copies();
         restarts.forEach((id, restart) -> {
