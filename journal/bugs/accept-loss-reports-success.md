@@ -6,4 +6,7 @@
   That run's logs were not kept, so we do not know which it was.
 - **Fix:** the entry that accepts a loss also opens a census. Without a new census the command fails, and says to run it again.
 - **Left:** while the control group is lost, the command still prints "reopens" for shards that cannot. It fails then, and names the cause.
+- **Later fix:** an heir forgets the order if it restarts, or if a peer or the control group is slow. The command now gives
+  it up to three times, as long as the same shards stall with the same best copies. Run again after a kill, it waits for
+  the open census and reports that, where it said only that no shard waits.
 - **Test:** `AcceptLossWaitTest`.

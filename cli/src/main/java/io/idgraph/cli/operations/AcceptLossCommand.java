@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -25,6 +26,13 @@ import picocli.CommandLine.Option;
                     + " shards."
         })
 public final class AcceptLossCommand implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    /** Longer than a shard that has not reopened takes to be listed again. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private static final int ORDERS_MAX = 3;
+
     @Option(
             names = "--gone",
             paramLabel = "NODE",
@@ -45,10 +53,9 @@ public final class AcceptLossCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         IdgraphClient client = connection.client();
-        Request list = Request.get("v1", "cluster", "stalls");
+
         int censusBefore = yes ? lastCensus(client) : 0;
-        JsonNode report = client.call(
-                yes ? Request.of("POST", "v1", "cluster", "accept-loss").withJson(Map.of("gone", gone)) : list);
+        JsonNode report = yes ? order(client) : list(client);
         boolean lacksControl = report.path("stalls")
                 .valueStream()
                 .anyMatch(stall -> stall.path("id").asInt() == 0 && !isReopening(stall));
@@ -58,7 +65,9 @@ public final class AcceptLossCommand implements Callable<Integer> {
         }
         if (report.path("stalls").isEmpty()) {
             terminal.say("No shard is waiting for this.");
-            return Exit.OK;
+            // An earlier run may have been cut short.
+            boolean isUnfinished = yes && client.census().open();
+            return !isUnfinished || CensusCommand.report(client, censusBefore, terminal) ? Exit.OK : Exit.FAILED;
         }
         if (!yes) {
             terminal.remark("Nothing was changed. Bring back what you can, then run this again with --yes.");
@@ -72,9 +81,9 @@ public final class AcceptLossCommand implements Callable<Integer> {
         boolean isRestore = report.path("stalls")
                 .valueStream()
                 .anyMatch(stall -> stall.path("id").asInt() == 0);
-        while (report.path("stalls").valueStream().anyMatch(AcceptLossCommand::isReopening)) {
-            Thread.sleep(Duration.ofMillis(500));
-            report = client.call(list);
+        awaitReopenings(client, report);
+        if (remaining.isEmpty() && !isRestore) {
+            repeatIfGivenUp(client, bestCopiesIn(report), censusBefore);
         }
         if (!remaining.stream().allMatch(AcceptLossCommand::needsOnlyAWord)) {
             terminal.remark("Some still wait. Two of a shard's nodes must be running, if only with empty directories,"
@@ -87,6 +96,52 @@ public final class AcceptLossCommand implements Callable<Integer> {
         }
         // A census waits for every shard.
         return remaining.isEmpty() && CensusCommand.report(client, censusBefore, terminal) ? Exit.OK : Exit.FAILED;
+    }
+
+    private JsonNode order(IdgraphClient client) {
+        return client.call(Request.of("POST", "v1", "cluster", "accept-loss").withJson(Map.of("gone", gone)));
+    }
+
+    private static JsonNode list(IdgraphClient client) {
+        return client.call(Request.get("v1", "cluster", "stalls"));
+    }
+
+    private static void awaitReopenings(IdgraphClient client, JsonNode first) throws InterruptedException {
+        for (JsonNode report = first;
+                report.path("stalls").valueStream().anyMatch(AcceptLossCommand::isReopening);
+                report = list(client)) {
+            Thread.sleep(POLL);
+        }
+    }
+
+    /**
+     * A node forgets the order if it restarts, or if a peer or the control group is slow. The consent was for those shards
+     * and their best copies, so any other stall ends this.
+     */
+    private void repeatIfGivenUp(IdgraphClient client, Set<String> accepted, int censusBefore)
+            throws InterruptedException {
+        int orders = 1;
+        for (long left = PATIENCE.dividedBy(POLL);
+                left > 0 && orders < ORDERS_MAX && client.census().lastEnded() <= censusBefore;
+                left--) {
+            Set<String> stalled = bestCopiesIn(list(client));
+            if (!accepted.containsAll(stalled)) {
+                return;
+            }
+            if (!stalled.isEmpty()) {
+                orders++;
+                awaitReopenings(client, order(client));
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    private static Set<String> bestCopiesIn(JsonNode report) {
+        return report.path("stalls")
+                .valueStream()
+                .map(stall ->
+                        stall.path("id").asInt() + " on " + stall.path("best").asText())
+                .collect(Collectors.toSet());
     }
 
     /** The entry that accepts a loss also opens a census. */

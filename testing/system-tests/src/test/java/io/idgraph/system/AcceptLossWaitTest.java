@@ -39,18 +39,38 @@ class AcceptLossWaitTest {
         assertThat(run.out()).contains("Shard 2 waits").doesNotContain("reopens");
     }
 
+    @Test
+    void aShardThatStallsAgainGetsTheOrderAgain() throws IOException {
+        assertThat(acceptLoss(1, REOPENING, REOPENING.replace("true", "false")).exitCode())
+                .isZero();
+    }
+
+    @Test
+    void butNotIfAnotherCopyIsThenTheBest() throws IOException {
+        assertThat(acceptLoss(1, REOPENING, REOPENING.replace("true", "false").replace("\"d\"", "\"e\""))
+                        .exitCode())
+                .isOne();
+    }
+
     private static Run acceptLoss(int newCensuses, String stalls) throws IOException {
+        return acceptLoss(newCensuses, stalls, "");
+    }
+
+    /** @param relapse the stalls that the first order leaves */
+    private static Run acceptLoss(int newCensuses, String stalls, String relapse) throws IOException {
+        AtomicInteger orders = new AtomicInteger();
         AtomicInteger lastCensus = new AtomicInteger(3);
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", call -> {
             try (call) {
                 String path = call.getRequestURI().getPath();
                 boolean isOrder = path.endsWith("accept-loss");
-                int census = lastCensus.addAndGet(isOrder ? newCensuses : 0);
+                String left = orders.addAndGet(isOrder ? 1 : 0) == 1 ? relapse : "";
+                int census = lastCensus.addAndGet(isOrder && left.isEmpty() ? newCensuses : 0);
                 byte[] answer = (path.endsWith("census")
                                 ? "{\"open\":false,\"last_ended\":%d,\"keys_suspended\":false,\"tenants\":[]}"
                                         .formatted(census)
-                                : "{\"stalls\":[%s],\"silent_nodes\":[]}".formatted(isOrder ? stalls : ""))
+                                : "{\"stalls\":[%s],\"silent_nodes\":[]}".formatted(isOrder ? stalls : left))
                         .getBytes(UTF_8);
                 call.sendResponseHeaders(200, answer.length);
                 call.getResponseBody().write(answer);
