@@ -11,16 +11,19 @@ again with `mark-restored --token` as the only new step, except where the last c
 | Case | The same harm is covered by | With the new steps, on real nodes |
 |---|---|---|
 | `copy-unnoticed-without-birth-time` | `FileDiskTest.tellsACopyThatGotTheSameInodeWhereThereIsNoTimeOfBirth`, `RestoreTest.unmarkedCopiesWaitAndSayWhatToRun` | The unmarked copies wait, and marked ones leap |
-| `restart-during-restore` | `RestoreTest.itSurvivesKillsAndPowerLossesAtAnyStep` | Holds |
+| `restart-during-restore` | `RestoreTest.itSurvivesKillsAndPowerLossesAtAnyStep`, `RepeatedRestoreTest.killingEveryNodeAsTheShardsReopenTakesNoFurtherCommand` | Holds |
 | `positions-again-after-restore` | `AcceptedLossTest.aLostTenantThatIsMadeAgainOnANewShardLeapsToo` | Holds |
-| `k21-clock-at-reopening` | `RestoreTest.restoresOfOneBackupLeapToDifferentPlacesWhateverTheClocksSaid`, `oneFastClockDoesNotMoveTheEra` | Holds |
+| `k21-clock-at-reopening` | `RestoreTest.restoresOfOneBackupLeapToDifferentPlacesWhateverTheClocksSaid`, `oneFastClockDoesNotMoveTheEra`, `RepeatedRestoreTest.norDoesOneWhoseClocksWereFastAtAnEarlierRestore` | Holds |
 | `k21-restore-after-backfill` | `LeapTest.noBackfillReachesTheIdsOfALaterRestore` | Holds, at 47,000 new profiles a second |
 | `k6-revoked-key-returns` | `RestoredKeysTest.aRevocationThatAnyRestoredNodeKnowsOfHolds`, `RestoredNamesTest.noPutShadowsATenantThatOnlyALateNodeKnows` | Holds, with all nodes stopped and the two emptied ones named as gone |
-| `restore-in-home-move-reuses-ids` | `HomeOwnershipTest.aHomeThatArrivesAfterALossLeaps` | Holds |
-| `second-restore-shares-tenant-id` | `RestoreTest.oneBackupRestoredTwiceWithOneTokenGivesTwoClusters`, `nodesThatWereLeftOutAreRefusedAndKeepTheirData` | Holds if all six nodes go back. If three do, the second restore mixes two clusters' disks, so it waits and lists `other_cluster` |
+| `restore-in-home-move-reuses-ids` | `HomeOwnershipTest.aHomeThatArrivesAfterALossLeaps`, `RepeatedRestoreTest.aHomeThatWasOnItsWayRepeatsNoNumber` | Holds |
+| `second-restore-shares-tenant-id` | `RestoreTest.oneBackupRestoredTwiceWithOneTokenGivesTwoClusters`, `nodesThatWereLeftOutAreRefusedAndKeepTheirData`, `RepeatedRestoreTest.theirNewTenantsShareNoIdAndNoPerson` | Holds if all six nodes go back. If three do, the second restore mixes two clusters' disks, so it waits and lists `other_cluster` |
 | `control-loss-strands-tenant` | `RestoredNamesTest.aTenantWithASliceOnAShardThatIsGoneIsSetAside` | Not run. It could not set itself up on 0.4.0 either |
 
 No case failed for want of salvage.
+
+A second reader compared each script's demands with these tests' assertions. Four tests judged only eras, cluster IDs or one class, where the scripts judge
+tenants' positions, profile IDs and people. `RepeatedRestoreTest` now does that. The test of the stranded tenant now also discards it and writes to it.
 
 ## The others
 

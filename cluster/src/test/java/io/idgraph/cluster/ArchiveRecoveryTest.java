@@ -28,10 +28,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread tenant whose log has expired, and whose shards have gone back to different moments. */
 class ArchiveRecoveryTest extends LossFixture {
@@ -205,6 +207,19 @@ class ArchiveRecoveryTest extends LossFixture {
                 .hasMessageContaining("--remains");
         Map<Integer, Long> shards = cluster.call("n0", service -> service.remains(tenant));
         assertThat(Set.copyOf(shards.values())).as("moments").hasSizeGreaterThan(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "links that moved between the two moments are on no disk",
+            withExceptions = CompletionException.class)
+    void someExactPrefixComesBackEvenThen() {
+        outgrowTheLog();
+        starve(false);
+        write(6);
+        goBack();
+
+        assertThat(cluster.recover(tenant, RecoveryRequest.WITH_LOSS).logEnd()).isPositive();
     }
 
     @Test

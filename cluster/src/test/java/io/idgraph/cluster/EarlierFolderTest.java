@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.catalog.Change;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,10 +48,15 @@ class EarlierFolderTest extends ColdRestoreFixture {
         assertThat(has("shop", "login:eve")).isTrue();
     }
 
-    @Test
-    void aLaterFolderThatACensusHasTakenUndoesNoQuota() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFolderThatACensusHasTakenUndoesNoQuota(boolean isLater) {
         var quota = new Quota(9_000, Quota.UNLIMITED, Quota.UNLIMITED);
-        turnArchiveOff();
+        // As many elections would.
+        cluster.wish(new Change.Leapt(1L << 36, 0, 0, 0));
+        if (isLater) {
+            turnArchiveOff();
+        }
         archive.archive();
         restoreBackup();
         cluster.wish(new Change.QuotaSet(original.id(), quota));

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard, on n3 to n5, loses two disks while the control group serves. Its survivor is n3. */
 class LostShardTest extends GrownClusterFixture {
@@ -83,6 +84,19 @@ class LostShardTest extends GrownClusterFixture {
         cluster.world.runFor(10_000);
         assertThat(idOf(tenant, "cookie:new")).isNotNull();
         assertThat(idOf(tenant, "cookie:lost")).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the directory may not yet show that the tenant has moved there",
+            withExceptions = AssertionError.class)
+    void aCensusDoesNotWaitForAStalledShardOfOtherTenants() {
+        place(sound, sound);
+        loseTwoDisks();
+        cluster.wish(new Change.CensusAsked(sound));
+        cluster.world.runFor(60_000);
+
+        assertThat(census().isOpen()).isFalse();
     }
 
     @Test

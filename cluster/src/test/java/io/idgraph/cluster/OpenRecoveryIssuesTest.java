@@ -4,16 +4,18 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.event.Op;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a cold restore without an archive cannot know. The argument is in journal/limits-of-a-cold-restore.md. */
+/** What a restore or a census cannot know. The argument is in journal/limits-of-a-cold-restore.md. */
 class OpenRecoveryIssuesTest extends LossFixture {
     private final TenantEntry tenant = tenantWithHistory(1);
     private final List<Drive.Image> backup = backUp();
@@ -37,6 +39,42 @@ class OpenRecoveryIssuesTest extends LossFixture {
     @ExpectedToFail(value = "only the clocks order two restores of one backup", withExceptions = AssertionError.class)
     void andThoughEveryMachineRebootsToo() {
         assertPositionsRiseAfter(Machine::losePower);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a lone snapshot knows of nothing later", withExceptions = AssertionError.class)
+    void anErasureOutlivesARestoreFromALoneSnapshot() {
+        var source = new RestoreFixture(cluster);
+        source.loneSnapshot(tenant);
+        cluster.write("n0", tenant, operator(Op.ERASE, "e", 5, "cookie:kept"));
+        cluster.world.runFor(10_000);
+        RestoreFixture target = source.elsewhere();
+
+        assertThat(target.export(target.restore(RestoreFixture.one("t", "t", 0))))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its home may as well have been made after the copies",
+            withExceptions = CompletionException.class)
+    void aTenantWhoseCreationWasCutShortCanBeMadeAfterARestore() {
+        cluster.wish(new Change.TenantAsked("unmade", 7, tenant.home(), 1));
+        restore(backUp());
+        awaitCensus();
+
+        assertThat(write(cluster.put("unmade", 1), "cookie:a")).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the archive may have erasures that the shard lacks", withExceptions = AssertionError.class)
+    void aCensusEndsThoughTheArchiveIsSilent() {
+        setArchive();
+        cluster.world.store(ARCHIVE).setUnreachable(true);
+        cluster.wish(new Change.CensusAsked(tenant.home()));
+        cluster.world.runFor(60_000);
+
+        assertThat(census().isOpen()).isFalse();
     }
 
     private void assertPositionsRiseAfter(Consumer<Machine> stop) {

@@ -133,6 +133,9 @@ class RestoredNamesTest extends GrownClusterFixture {
                 .contains(Failure.SET_ASIDE);
 
         assertThat(census().verdicts().get("lost-900").cause()).contains("shard 9 no longer exists");
+        cluster.recover(cluster.call("n1", service -> service.tenant("lost-900")), RecoveryRequest.DISCARD);
+        assertThat(write(cluster.call("n1", service -> service.tenant("lost-900")), "cookie:a"))
+                .isPositive();
     }
 
     /** The heir has the link, and lacks the retraction. The backup must follow at once, before this release upgrades it. */

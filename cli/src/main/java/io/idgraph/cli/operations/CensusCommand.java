@@ -50,7 +50,7 @@ public final class CensusCommand implements Callable<Integer> {
         }
         if (census.keysSuspended()) {
             terminal.remark(
-                    "Keys are suspended. Revoke again those revoked since the backup, then run idgraph keys resume.");
+                    "Keys are suspended. Repeat the revocations, erasures and deletions since the backup, then run idgraph keys resume.");
         }
         return found.stream().allMatch(tenant -> tenant.setAside() == null);
     }

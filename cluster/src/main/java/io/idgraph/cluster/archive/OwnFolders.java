@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Which folders of its archive count for a cluster's own tenants, in a census and in a recovery alike.
@@ -77,14 +78,26 @@ public record OwnFolders(
     public List<Registers.Source> sourcesOf(TenantEntry tenant, boolean hasGoneBack) {
         TenantLineage lineage = tenant.lineage();
         long first = ownClusters.isEmpty() ? Long.MAX_VALUE : ownClusters.getLast();
-        return registers.foldersFor(own(), tenant.name(), lineage).stream()
-                .filter(folder -> !isWriting || folder.cluster() <= own())
-                .flatMap(folder -> registers.find(tenant.name(), folder.cluster()).stream()
-                        .filter(source -> source.folder().equals(folder)))
+        return namesakesOf(tenant)
                 .filter(source -> source.lineage().descendsFrom(lineage.id())
                         || ((hasGoneBack && isWriting ? mayFollowBackup(source.cluster()) : source.cluster() > first)
                                 && !lineage.descendsFrom(source.lineage().id())))
                 .toList();
+    }
+
+    /** Those that it was restored from under its name, latest first. */
+    public List<Registers.Source> forebearsOf(TenantEntry tenant) {
+        return namesakesOf(tenant)
+                .filter(source ->
+                        tenant.lineage().ancestors().contains(source.lineage().id()))
+                .toList();
+    }
+
+    private Stream<Registers.Source> namesakesOf(TenantEntry tenant) {
+        return registers.foldersFor(own(), tenant.name(), tenant.lineage()).stream()
+                .filter(folder -> !isWriting || folder.cluster() <= own())
+                .flatMap(folder -> registers.find(tenant.name(), folder.cluster()).stream()
+                        .filter(source -> source.folder().equals(folder)));
     }
 
     public static boolean hasDeletedAny(Registers registers, long own, List<TenantEntry> tenants) {

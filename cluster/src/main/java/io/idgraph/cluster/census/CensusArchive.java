@@ -13,6 +13,7 @@ import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.CensusResult.Finding;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
@@ -25,8 +26,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a census asks of the cluster's archive, if it has one. The futures fail while that is out of reach. */
@@ -73,10 +76,16 @@ final class CensusArchive {
      *
      * @param hasServed whether an earlier census has let keys be used, so that none may come back in doubt
      */
-    CompletableFuture<Boolean> restoreAccess(boolean hasServed) {
+    CompletableFuture<Boolean> restoreAccess(List<Finding> findings, boolean hasServed) {
         if (!backups.setting().hasArchive()) {
             return CompletableFuture.completedFuture(false);
         }
+        Set<Integer> behind = findings.stream()
+                .filter(found ->
+                        reaches.getOrDefault(found.tenant(), Reach.NONE).position()
+                                > found.verdict().position())
+                .map(Finding::tenant)
+                .collect(Collectors.toSet());
         LongSupplier deadline = () -> loop.millis() + COMMIT_MILLIS;
         return OwnFolders.read(archives, backups).thenCompose(folders -> {
             if (folders.registers().latestWithKeys().isEmpty() && folders.gone().containsAll(folders.ownClusters())) {
@@ -86,7 +95,8 @@ final class CensusArchive {
             return backups.revoke(folders.revoked(), deadline.getAsLong())
                     .thenCompose(_ -> hasServed && !isComplete
                             ? CompletableFuture.completedFuture(null)
-                            : new ArchivedAccess(folders, censuses).takeBack(backups.tenants(), deadline))
+                            : new ArchivedAccess(folders, censuses)
+                                    .takeBack(backups.tenants(), behind::contains, deadline))
                     .thenApply(_ -> isComplete);
         });
     }

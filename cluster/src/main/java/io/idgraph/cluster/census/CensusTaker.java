@@ -139,7 +139,7 @@ public final class CensusTaker {
                 rulings.stream().map(Ruling::finding).toList();
         return order(rulings)
                 .thenCompose(_ -> census.coversAll()
-                        ? archive.restoreAccess(ShardReport.areAllOpen(reports))
+                        ? archive.restoreAccess(findings, ShardReport.areAllOpen(reports))
                         : CompletableFuture.completedFuture(false))
                 .thenCompose(revoked -> (census.coversAll()
                                 ? archive.claimEra(eraOnRecord(reports, findings), censuses.listed())

@@ -3,35 +3,39 @@ package io.idgraph.cluster.recovery;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.OwnFolders;
 import io.idgraph.cluster.archive.Registers;
-import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.restore.Base;
 import io.idgraph.cluster.snapshot.Patience;
-import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
+import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster's archive has of a tenant. Close it after use.
  *
- * @param best from its newest sound snapshot, or null if it has none
+ * @param best from its newest sound snapshot or its birth, or null
  * @param highest the highest position that the archive shows, or 0
  * @param damage that of a newer snapshot, or null
  * @param isLast whether nothing shows that the tenant went on after the folder of the best
+ * @param source the tenant that it was restored from, if it has no snapshot of its own. Nothing says where they parted
  */
 record ArchiveFindings(
         @Nullable ArchivedTenant best,
         long highest,
         @Nullable String damage,
-        boolean isLast) {
-    static final ArchiveFindings NONE = new ArchiveFindings(null, 0, null, false);
+        boolean isLast,
+        @Nullable ArchivedTenant source) {
+    static final ArchiveFindings NONE = new ArchiveFindings(null, 0, null, false, null);
 
     static CompletableFuture<ArchiveFindings> gather(
             LeaderContext context, Patience patience, Archives archives, ScratchFile scratch, TenantEntry tenant) {
@@ -43,38 +47,8 @@ record ArchiveFindings(
                         .thenCompose(folders -> verdict == null || verdict.doubt() == null
                                 ? CompletableFuture.completedFuture(folders)
                                 : takeRemovals(context, folders, tenant).thenApply(_ -> folders)))
-                .thenCompose(folders -> {
-                    List<TenantFolder> histories = folders
-                            .sourcesOf(tenant, verdict != null && (verdict.isForked() || verdict.doubt() != null))
-                            .stream()
-                            .map(Registers.Source::folder)
-                            .toList();
-                    return SnapshotSearch.among(folders.archive(), patience, histories, Long.MAX_VALUE)
-                            .thenCompose(found -> {
-                                SnapshotManifest snapshot = found.snapshot();
-                                String damage =
-                                        found.damage().stream().findFirst().orElse(null);
-                                if (snapshot == null) {
-                                    return CompletableFuture.completedFuture(
-                                            new ArchiveFindings(null, found.furthest(), damage, false));
-                                }
-                                // A tenant that is set aside gets no snapshot in the folder that is being written.
-                                boolean isLast =
-                                        folders.doubtAfter(snapshot.id().cluster())
-                                                        .isEmpty()
-                                                && found.passedOver().stream()
-                                                        .allMatch(later -> folders.isWriting()
-                                                                && later.cluster() == folders.own());
-                                return ArchivedTenant.withLog(context.loop(), scratch, folders.archive(), snapshot)
-                                        .thenApply(best -> new ArchiveFindings(
-                                                best,
-                                                Math.max(
-                                                        found.furthest(),
-                                                        best.run().highest()),
-                                                damage,
-                                                isLast));
-                            });
-                });
+                .thenCompose(folders -> new Search(context.loop(), patience, scratch, folders, tenant)
+                        .run(verdict != null && (verdict.isForked() || verdict.doubt() != null)));
     }
 
     /** The cluster may have been given this archive after its last census. */
@@ -93,6 +67,60 @@ record ArchiveFindings(
     }
 
     void close() {
-        Optional.ofNullable(best).ifPresent(ArchivedTenant::close);
+        Stream.of(best, source).filter(Objects::nonNull).forEach(ArchivedTenant::close);
+    }
+
+    private record Search(Loop loop, Patience patience, ScratchFile scratch, OwnFolders folders, TenantEntry tenant) {
+        CompletableFuture<ArchiveFindings> run(boolean hasGoneBack) {
+            return among(folders.sourcesOf(tenant, hasGoneBack)).thenCompose(found -> {
+                String damage = found.damage().stream().findFirst().orElse(null);
+                Base base = found.snapshot() != null ? Base.of(found.snapshot()) : birthAmong(found);
+                if (base == null) {
+                    return source().thenApply(source ->
+                            new ArchiveFindings(null, found.furthest(), damage, false, source.orElse(null)));
+                }
+                // A tenant that is set aside gets no snapshot in the folder that is being written.
+                boolean isLast = folders.doubtAfter(base.cluster()).isEmpty()
+                        && found.passedOver().stream()
+                                .allMatch(later -> later.equals(base.folder())
+                                        || (folders.isWriting() && later.cluster() == folders.own()));
+                return ArchivedTenant.withLog(loop, scratch, folders.archive(), base)
+                        .thenApply(best -> {
+                            boolean isEmpty = best.run().end() == 0;
+                            if (isEmpty) {
+                                best.close();
+                            }
+                            return new ArchiveFindings(
+                                    isEmpty ? null : best,
+                                    Math.max(found.furthest(), best.run().highest()),
+                                    damage,
+                                    isLast,
+                                    null);
+                        });
+            });
+        }
+
+        /** Only the first folder to list it can have that. A restored tenant was not born empty. */
+        private @Nullable Base birthAmong(SnapshotSearch.Found found) {
+            return found.passedOver().isEmpty() || !tenant.lineage().ancestors().isEmpty()
+                    ? null
+                    : new Base(found.passedOver().getLast().cluster(), tenant.lineage(), tenant.seed(), null);
+        }
+
+        private CompletableFuture<Optional<ArchivedTenant>> source() {
+            return among(folders.forebearsOf(tenant))
+                    .thenCompose(found -> found.snapshot() == null
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : ArchivedTenant.withLog(loop, scratch, folders.archive(), Base.of(found.snapshot()))
+                                    .thenApply(Optional::of));
+        }
+
+        private CompletableFuture<SnapshotSearch.Found> among(List<Registers.Source> sources) {
+            return SnapshotSearch.among(
+                    folders.archive(),
+                    patience,
+                    sources.stream().map(Registers.Source::folder).toList(),
+                    Long.MAX_VALUE);
+        }
     }
 }

@@ -5,30 +5,28 @@ import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.ArchivedRun;
-import io.idgraph.cluster.snapshot.SnapshotManifest;
+import io.idgraph.cluster.restore.Base;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.platform.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A tenant's sound snapshot in its cluster's archive, and the archived log that follows it. Close it after use. */
-record ArchivedTenant(Archive archive, SnapshotManifest snapshot, ArchivedLog log, ArchivedRun run) {
-    static CompletableFuture<ArchivedTenant> withLog(
-            Loop loop, ScratchFile scratch, Archive archive, SnapshotManifest snapshot) {
-        return ArchivedLog.load(
-                        loop, scratch, archive, snapshot.id().cluster(), List.of(ArchivedLog.Start.of(snapshot)))
-                .thenCompose(log -> log.runOf(snapshot.lineage().id())
-                        .thenApply(run -> new ArchivedTenant(archive, snapshot, log, run)));
+/** A tenant's sound snapshot in its cluster's archive, or else its birth, and the archived log that follows it. Close it after use. */
+record ArchivedTenant(Archive archive, Base base, ArchivedLog log, ArchivedRun run) {
+    static CompletableFuture<ArchivedTenant> withLog(Loop loop, ScratchFile scratch, Archive archive, Base base) {
+        return ArchivedLog.load(loop, scratch, archive, base.cluster(), List.of(base.start()))
+                .thenCompose(log ->
+                        log.runOf(base.lineage().id()).thenApply(run -> new ArchivedTenant(archive, base, log, run)));
     }
 
     /** Whether the archived history goes through the end of the home's log. Before the snapshot only a leap can tell otherwise. */
     CompletableFuture<Boolean> continues(HomeRemains home) {
         long end = home.logEnd();
-        if (end <= snapshot.position()) {
+        if (end <= base.position()) {
             return CompletableFuture.completedFuture(
-                    end == snapshot.position()
-                            ? home.digest() == snapshot.head().digest()
-                            : Leap.eraOf(end) == Leap.eraOf(snapshot.position()));
+                    end == base.position()
+                            ? home.digest() == base.digest()
+                            : Leap.eraOf(end) == Leap.eraOf(base.position()));
         }
         return run.after(end - 1)
                 .thenApply(records -> !records.isEmpty()
@@ -40,8 +38,7 @@ record ArchivedTenant(Archive archive, SnapshotManifest snapshot, ArchivedLog lo
     boolean leadsTo(HistoryRecord record) {
         return !record.link().isNone()
                 && record.follows() == run.end()
-                && record.link().previous()
-                        == run.digest().orElse(snapshot.head().digest());
+                && record.link().previous() == run.digest().orElse(base.digest());
     }
 
     void close() {

@@ -224,7 +224,10 @@ final class Recovery {
                         .thenApply(this::noteStandIn)
                         .thenCompose(made -> copy(made, home));
             case Prefix.OfArchive source -> {
-                SnapshotManifest snapshot = source.archived().snapshot();
+                SnapshotManifest snapshot = source.archived().base().snapshot();
+                if (snapshot == null) {
+                    yield makeStandIn(partitions, remains.bytes()).thenCompose(made -> replay(made, source));
+                }
                 yield makeStandIn(
                                 Math.max(partitions, snapshot.head().partitions()),
                                 Math.max(remains.bytes(), snapshot.memoryBytes()))

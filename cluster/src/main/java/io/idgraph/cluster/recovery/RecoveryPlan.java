@@ -37,6 +37,24 @@ record RecoveryPlan(
     /** @param verdict what the last census found */
     static CompletableFuture<RecoveryPlan> make(
             LeaderContext context, TenantEntry tenant, Remains remains, ArchiveFindings findings, Verdict verdict) {
+        ArchivedTenant source = findings.source();
+        return ofOwnHistory(context, tenant, remains, findings, verdict)
+                .thenApply(plan -> plan.prefix != null || source == null
+                        ? plan
+                        : new RecoveryPlan(
+                                remains,
+                                new Prefix.OfArchive(source, null),
+                                plan.furthest,
+                                "not with what it got since its restore",
+                                "; that is the last position of the tenant that it was restored from, even if the restore chose an earlier one"
+                                        + plan.remarks
+                                        + Optional.ofNullable(source.run().flaw())
+                                                .map("; "::concat)
+                                                .orElse("")));
+    }
+
+    private static CompletableFuture<RecoveryPlan> ofOwnHistory(
+            LeaderContext context, TenantEntry tenant, Remains remains, ArchiveFindings findings, Verdict verdict) {
         long furthestOnRecord = verdict.furthest();
         HomeRemains home = remains.home();
         ArchivedTenant archived = findings.best();

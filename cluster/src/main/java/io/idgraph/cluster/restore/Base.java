@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshot null for a tenant that has none yet, whose log then has to reach back to its birth
  */
-record Base(
+public record Base(
         long cluster,
         TenantLineage lineage,
         long seed,
         @Nullable SnapshotManifest snapshot) {
-    static Base of(SnapshotManifest snapshot) {
+    public static Base of(SnapshotManifest snapshot) {
         return new Base(snapshot.id().cluster(), snapshot.lineage(), snapshot.seed(), snapshot);
     }
 
@@ -30,8 +30,12 @@ record Base(
                 .map(seed -> new Base(source.cluster(), source.lineage(), seed, null));
     }
 
-    long position() {
+    public long position() {
         return snapshot == null ? 0 : snapshot.position();
+    }
+
+    public long digest() {
+        return snapshot == null ? 0 : snapshot.head().digest();
     }
 
     long identifiers() {
@@ -42,11 +46,11 @@ record Base(
         return snapshot == null ? 0 : snapshot.head().era();
     }
 
-    TenantFolder folder() {
+    public TenantFolder folder() {
         return new TenantFolder(cluster, lineage.id());
     }
 
-    ArchivedLog.Start start() {
+    public ArchivedLog.Start start() {
         return snapshot == null
                 ? new ArchivedLog.Start(lineage.id(), 0, 0, 0, LogExtent.UNKNOWN)
                 : ArchivedLog.Start.of(snapshot);

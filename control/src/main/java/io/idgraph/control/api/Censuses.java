@@ -28,11 +28,8 @@ public interface Censuses {
     /** Every tenant and stand-in that the directory lists. */
     List<TenantEntry> listed();
 
-    /** The version that the directory had in the backup, while the census of a restore is open. The first level does not keep it. */
+    /** The version that the directory had in the backup, while the census of a restore is open. The first level does not keep it, and nor does a backup that was not writing to its archive. */
     OptionalLong restoredVersion();
-
-    /** Whether the directory has been through an earlier census. */
-    boolean hasAnyEnded();
 
     /** Adds those of the keys that are neither known nor revoked, and sets the quotas of these tenants. */
     CompletableFuture<Void> takeBack(List<KeyEntry> keys, Map<Integer, Quota> quotas, long deadline);

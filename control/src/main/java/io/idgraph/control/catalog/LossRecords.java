@@ -100,6 +100,7 @@ public final class LossRecords {
 
     void restored(Change.ClusterRestored restore, BackupSetting before, int level) {
         awaitsArchive = level >= Levels.SECOND;
+        versionAtLoss = before.writes() || holdsAllTenants() ? versionAtLoss : 0;
         archivedUnder = before.writes() ? before.cluster() : archivedUnder;
         // While revocations are still awaited nothing has served, so this restore forgets none.
         keysSuspended |= !restore.keepsKeys() && !before.writes() && !awaitsRevocations;

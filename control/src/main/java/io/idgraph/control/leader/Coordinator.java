@@ -44,7 +44,7 @@ public final class Coordinator {
 
     private static final Problem KEYS_SUSPENDED = new Problem(
             "keys_suspended",
-            "the tenants' keys get 503, since the cluster was restored and may have forgotten revocations. Revoke those keys again, then run: idgraph keys resume");
+            "the tenants' keys get 503, since the cluster was restored and may have forgotten revocations, erasures and deletions. Repeat those, then run: idgraph keys resume");
 
     private final Loop loop;
     private final ControlSettings settings;

@@ -57,11 +57,6 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
     }
 
     @Override
-    public boolean hasAnyEnded() {
-        return copy.catalog().losses().lastCensusEnded() > 0;
-    }
-
-    @Override
     public OptionalLong restoredVersion() {
         long version = copy.catalog().losses().versionAtLoss();
         return version == 0 ? OptionalLong.empty() : OptionalLong.of(version);

@@ -32,6 +32,17 @@ class MemoryNoteTest {
     }
 
     @Test
+    void aSecondNoteLeavesTheFirstAlone() throws IOException {
+        replaceNote(memory, data, 1);
+        try (MemoryNote second = new MemoryNote(memory, data, ".second")) {
+            assertThat(second.read()).containsOnly(0);
+            second.write(new byte[Disk.NOTE_BYTES]);
+        }
+
+        assertThat(replaceNote(memory, data, 2)).containsOnly(1);
+    }
+
+    @Test
     void theNoteOfADeletedDirectoryIsDeletedByTheNextStart() throws IOException {
         Path doomed = Files.createDirectory(data.resolve("doomed"));
         replaceNote(memory, doomed, 1);
