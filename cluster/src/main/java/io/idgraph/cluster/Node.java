@@ -167,8 +167,7 @@ public final class Node {
         new SnapshotLoads(homes, shards, archives).serve(calls);
 
         new FloorReads(shards).serve(calls);
-        var cold = new ColdStore(
-                platform, calls, replicas, shards, siblings, settings.shards(), control.directory()::roughMillis);
+        var cold = new ColdStore(platform, calls, replicas, shards, siblings, settings.shards(), control.directory());
         cold.start();
         new HistoryReads(shards, meter, cold).serve(calls);
         new ChangeSurveys(loop, shards, meter).serve(calls);

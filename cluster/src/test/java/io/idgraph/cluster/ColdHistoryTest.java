@@ -149,7 +149,6 @@ class ColdHistoryTest {
     }
 
     @Test
-    @org.junitpioneer.jupiter.ExpectedToFail
     void theyOutlastAMajorityOfFastClocks() {
         write(shop, 40);
         for (int days : List.of(2, -2)) {

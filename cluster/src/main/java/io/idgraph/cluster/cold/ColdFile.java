@@ -45,6 +45,9 @@ final class ColdFile {
     long liveBytes;
     int liveSlots;
 
+    /** By the loop's clock. */
+    long keptUntil = Long.MIN_VALUE;
+
     /** Odd while a purge is writing, when a read may fail without any damage. */
     int wipes;
 

@@ -10,6 +10,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
+import io.idgraph.control.api.Directory;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
@@ -30,7 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ public final class ColdStore {
     private final Shards shards;
     private final Siblings siblings;
     private final ShardSettings settings;
-    private final LongSupplier clock;
+    private final ColdAges ages;
     private final ColdLearners learners;
     private final Map<Key, ColdHistory> histories = new LinkedHashMap<>();
     private final Map<Key, ColdCopy> copies = new HashMap<>();
@@ -71,7 +72,7 @@ public final class ColdStore {
             Shards shards,
             Siblings siblings,
             ShardSettings settings,
-            LongSupplier clock) {
+            Directory directory) {
         loop = platform.loop();
         disk = platform.disk();
         this.calls = calls;
@@ -79,7 +80,7 @@ public final class ColdStore {
         this.shards = shards;
         this.siblings = siblings;
         this.settings = settings;
-        this.clock = clock;
+        ages = new ColdAges(loop, directory, Duration.ofHours(settings.coldHours()));
         learners = new ColdLearners(loop, calls);
     }
 
@@ -178,7 +179,7 @@ public final class ColdStore {
                                 histories.values(), settings.heapBytesMax() / siblings.loops() / HEAP_BYTES_PER_RUN),
                         () -> forAnyReplica(
                                 (shard, feed) -> shard.histories().of(feed).isDueForFiling()
-                                        ? historyOf(shard.id(), feed).fileOldest(shard, clock.getAsLong())
+                                        ? historyOf(shard.id(), feed).fileOldest(shard, ages.dateOfNewFile())
                                         : null),
                         () -> forAnyReplica(
                                 (shard, feed) -> copyFor(shard, feed).step()))
@@ -202,12 +203,11 @@ public final class ColdStore {
     }
 
     private @Nullable CompletableFuture<?> deleteOne() {
+        Predicate<ColdFile> isOver = ages.judge();
         for (ColdHistory history : histories.values()) {
             boolean hasLeft = hasLeft(history.shardId);
-            long oldest =
-                    clock.getAsLong() - Duration.ofHours(settings.coldHours()).toMillis();
             for (ColdFile file : history.files()) {
-                if (hasLeft || file.liveSlots == 0 || file.filedMillis < oldest) {
+                if (hasLeft || file.liveSlots == 0 || isOver.test(file)) {
                     return history.delete(file);
                 }
             }
