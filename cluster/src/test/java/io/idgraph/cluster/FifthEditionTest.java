@@ -54,6 +54,24 @@ class FifthEditionTest {
     }
 
     @Test
+    void aNodeThatOnlyTakesEventsLearnsOfTheUpgrade() {
+        found(1);
+        TenantEntry tenant = fixture.tenant("t", 1);
+        cluster.write("n0", tenant, link(1, "login:a", "cookie:a"));
+        release = Levels.OF_THIS_RELEASE;
+        cluster.nodeMachines().forEach(machine -> machine.kill());
+        cluster.startStopped();
+        cluster.world.runFor(5_000);
+        cluster.call("n1", service -> service.spelling(tenant));
+
+        cluster.world.await(cluster.administration("n0").finalizeUpgrade(), CALL_MILLIS);
+        cluster.world.runFor(40_000);
+
+        cluster.call("n1", service -> service.spelling(tenant));
+        assertThat(cluster.service("n1").upgradesOf(tenant).isPending()).isFalse();
+    }
+
+    @Test
     void aClusterAtTheFirstLevelRestoresNoTenantOfTheFifth() {
         var later = new RestoreFixture();
         later.tenant("t", 1);

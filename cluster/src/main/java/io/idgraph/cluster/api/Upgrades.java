@@ -11,6 +11,10 @@ public record Upgrades(long firstEditionUntil, long thirdEditionUntil, long four
     public static final Upgrades NONE = new Upgrades(0, 0, 0);
     public static final Upgrades PENDING = new Upgrades(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
 
+    public boolean isPending() {
+        return fourthEditionUntil == Long.MAX_VALUE;
+    }
+
     public static Upgrades of(Policy policy) {
         var upgrades = new Upgrades(
                 policy.edition() == Edition.FIRST ? Long.MAX_VALUE : policy.upgradedAt(),

@@ -4,6 +4,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.platform.Loop;
@@ -17,11 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Asks tenants' homes to describe them, and keeps the spellings that can no longer change. */
 final class Descriptions {
+    private static final long UPGRADE_WATCH_MILLIS = 30_000;
+
     private final Loop loop;
     private final HomeRouter router;
     private final Map<Integer, Fixed> fixedSpellings = new ConcurrentHashMap<>();
@@ -38,6 +42,21 @@ final class Descriptions {
     Descriptions(Loop loop, HomeRouter router) {
         this.loop = loop;
         this.router = router;
+    }
+
+    /** Nothing else would tell this node that a tenant with a fixed spelling has been upgraded since. */
+    void watchForUpgrades(IntSupplier level) {
+        loop.schedule(UPGRADE_WATCH_MILLIS, () -> {
+            if (level.getAsInt() >= Levels.SECOND
+                    && fixedSpellings
+                            .keySet()
+                            .removeIf(tenant -> upgradeTimes
+                                    .getOrDefault(tenant, Upgrades.PENDING)
+                                    .isPending())) {
+                version.incrementAndGet();
+            }
+            watchForUpgrades(level);
+        });
     }
 
     CompletableFuture<TenantInfo> latest(TenantEntry tenant, long deadline) {

@@ -107,6 +107,7 @@ public final class Gateway {
         router = new HomeRouter(loop, groups, directory);
         var requestIds = new RequestIds(loop, calls.localNode());
         descriptions = new Descriptions(loop, router);
+        descriptions.watchForUpgrades(directory::level);
         events = new EventSender(router, descriptions, groups, requestIds);
         smallWrites = new SmallWrites(loop, beat, router, events);
         policies = limit -> new PolicyWriter(loop, directory, router, requestIds, descriptions, limit);
