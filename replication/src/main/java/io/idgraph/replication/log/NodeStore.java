@@ -215,11 +215,12 @@ public final class NodeStore {
     }
 
     public boolean canWrite() {
-        return !log.isFailing() && !isFull();
+        return !log.isFailing() && freeBytes >= settings.reservedDiskBytes();
     }
 
+    /** False until the disk has been measured. */
     public boolean isFull() {
-        return freeBytes < settings.reservedDiskBytes();
+        return isFull;
     }
 
     /** Part of the reserve is for finishing work under way, and the rest for votes. */
