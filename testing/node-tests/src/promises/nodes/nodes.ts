@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import type { ClusterInfo, TenantInfo } from "../api.js";
 import { type Call, eventually, mayRetry, send } from "../http.js";
-import { below, times } from "../random.js";
+import { pick, times } from "../random.js";
 import { Ports } from "./ports.js";
 
 export const PROJECT = fileURLToPath(new URL("../../../../..", import.meta.url));
@@ -52,6 +52,7 @@ export class Nodes {
   readonly pauses: { node: number; began: number; ended: number }[] = [];
   /** When machines were rebooted, or writes were lost. */
   readonly setbacks: number[] = [];
+  private readonly paused = new Set<number>();
 
   private constructor(
     readonly directory: string,
@@ -170,10 +171,12 @@ export class Nodes {
   async whilePaused(node: number, action: () => Promise<unknown>): Promise<void> {
     const [pid, began] = [this.pid(node), performance.now()];
     process.kill(pid, "SIGSTOP");
+    this.paused.add(node);
     try {
       await action();
     } finally {
       process.kill(pid, "SIGCONT");
+      this.paused.delete(node);
       this.pauses.push({ node, began, ended: performance.now() });
     }
   }
@@ -181,7 +184,8 @@ export class Nodes {
   /** Makes an admin call that must succeed, through any node that will take it. */
   async ask<Answer>(path: string, call?: Call): Promise<Answer> {
     const reply = await eventually(`an answer to ${path}`, async () => {
-      const attempt = await send(this.url(below(this.size)) + path, this.key, call);
+      const node = pick(this.all().filter((each) => !this.paused.has(each)));
+      const attempt = await send(this.url(node) + path, this.key, call);
       return !mayRetry(attempt) && attempt;
     });
     if (reply.status !== 200) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name goes to another tenant only once nothing can serve or open the deleted one. */
 class RemadeTenantTest {
@@ -46,6 +47,19 @@ class RemadeTenantTest {
 
         cluster.world.network().heal();
         assertThat(fixture.export(fixture.tenant(name, 1))).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the far side cannot tell this from the case above", withExceptions = AssertionError.class)
+    void withoutADeletionTheFarSideConfirmsAPolicyThatCouldHaveCreatedTheTenant() {
+        start(1, Levels.SECOND);
+        String name = tenantWithFarHome().name();
+        cluster.call("n3", service -> service.tenant(name));
+        cluster.world.network().isolate(FAR);
+        cluster.world.runFor(4_000);
+
+        assertThat(cluster.failureOf("n3", service -> service.putTenant(name, PolicyChange.NONE)))
+                .isNull();
     }
 
     @Test

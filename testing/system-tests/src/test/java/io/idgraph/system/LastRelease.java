@@ -25,7 +25,7 @@ final class LastRelease {
             assumeTrue(succeeds("git cat-file -e " + COMMIT, log), "this copy of the source has no history");
             assertThat(succeeds(
                             "git -C \"$(git rev-parse --show-toplevel)\" archive " + COMMIT
-                                    + " | tar -x && ./idgraph --version",
+                                    + " | tar -x --exclude biome.json && ./idgraph --version",
                             log))
                     .as("see %s", log)
                     .isTrue();
