@@ -10,7 +10,6 @@ import io.idgraph.rpc.Futures;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of n2 fails while only some of its loops have writes. */
 class FailedDiskLoopsTest {
@@ -30,7 +29,6 @@ class FailedDiskLoopsTest {
     }
 
     @Test
-    @ExpectedToFail("a loop without writes does not notice its node's failed disk")
     void aCleanRebootBesideItStopsNoIdleShard() {
         failDiskAmong(3);
 

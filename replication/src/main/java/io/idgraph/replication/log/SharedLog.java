@@ -112,6 +112,10 @@ public final class SharedLog {
         return syncing == null ? 0 : loop.millis() - flushedAtMillis;
     }
 
+    public long idleMillis() {
+        return syncing == null ? loop.millis() - flushedAtMillis : 0;
+    }
+
     public long unsyncedBytes() {
         long bytes = gathering.frame.size();
         return syncing == null ? bytes : bytes + syncing.frame.size();

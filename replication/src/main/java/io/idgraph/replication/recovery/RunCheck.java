@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class RunCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RunCheck.class);
     private static final long PROGRESS_MILLIS = 5_000;
+    private static final long IDLE_MILLIS_MAX = 2_000;
 
     private final NodeContext context;
     private final NodeStore store;
@@ -82,6 +83,8 @@ public final class RunCheck {
             store.recordProgress(unrecordedSteps);
             unrecordedSteps = 0;
             store.log().afterSync(this::tellMates);
+        } else if (store.log().idleMillis() >= IDLE_MILLIS_MAX && store.canWrite()) {
+            store.recordProgress(0); // Only a write shows that a disk has failed.
         }
     }
 
