@@ -48,6 +48,19 @@ class FailedDiskTest {
     }
 
     @Test
+    void nodesStayReadyWhileEveryDiskHangs() {
+        cluster.world
+                .machines()
+                .forEach(machine -> machine.drive().setSyncMicros(Integer.MAX_VALUE - 2, Integer.MAX_VALUE - 1));
+        cluster.world.runFor(30_000);
+
+        assertThat(cluster.world.machines()).allSatisfy(machine -> {
+            assertThat(cluster.problemsOf(machine.name())).contains("disk_failed");
+            assertThat(cluster.control(machine.name()).health().whyNotReady()).isNull();
+        });
+    }
+
+    @Test
     void aFullDiskIsNamed() {
         drive.fill(0);
 

@@ -5,6 +5,7 @@ import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.LeaderRoster;
 import io.idgraph.control.message.Report;
+import io.idgraph.control.placement.Health;
 import io.idgraph.control.placement.LeaderTransfer;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
@@ -88,6 +89,10 @@ public final class Heartbeats {
 
     public boolean isKnownToBeLed(int group) {
         return isAnswered() && roster.observations(copy.catalog()).leaders().containsKey(group);
+    }
+
+    boolean isAnyNodeUp() {
+        return roster.observations(copy.catalog()).health().containsValue(Health.UP);
     }
 
     /** Whether this node knows enough of the cluster to take requests. */

@@ -103,7 +103,8 @@ public final class Readiness implements NodeHealth {
             }
             warm = true;
         }
-        if (replicas.hasFailedDisk()) {
+        // When shared storage hangs, a balancer has no better node for the reads that still work.
+        if (replicas.hasFailedDisk() && heartbeats.wasAnsweredWithin(LEADERLESS_MILLIS) && heartbeats.isAnyNodeUp()) {
             return "this node's disk has failed";
         }
         return heartbeats.wasAnsweredWithin(LEADERLESS_MILLIS) || replicas.anyWithin(LEADERLESS_MILLIS)
