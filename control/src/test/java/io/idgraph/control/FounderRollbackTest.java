@@ -12,8 +12,8 @@ class FounderRollbackTest {
 
     private final BareCluster cluster = new BareCluster(1);
 
-    FounderRollbackTest() {
-        Runnable restore = cluster.backUp(List.of("n2"), true);
+    private void goBack(boolean isSnapshot) {
+        Runnable restore = cluster.backUp(List.of("n2"), isSnapshot);
         cluster.up(3).ensureTenant("n0", "shop", 1);
         restore.run();
         cluster.start("n2");
@@ -21,13 +21,23 @@ class FounderRollbackTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks like the founder of another cluster", withExceptions = AssertionError.class)
     void itCatchesUpAlone() {
+        goBack(true);
+
         cluster.awaitServing(FOUNDERS);
     }
 
     @Test
-    void itCatchesUpOnceItIsEmptiedAsItsPeersSay() {
+    @ExpectedToFail(value = "they look like the founder of another cluster", withExceptions = AssertionError.class)
+    void soDoCopiedFiles() {
+        goBack(false);
+
+        cluster.awaitServing(FOUNDERS);
+    }
+
+    @Test
+    void copiedFilesCatchUpOnceTheyAreEmptiedAsThePeersSay() {
+        goBack(false);
         assertThat(cluster.objection("n0", "n2").reason()).contains("start it on an empty directory");
 
         cluster.world.machine("n2").kill();

@@ -44,6 +44,26 @@ public record ClusterId(SortedMap<String, Long> marks) {
         return random.nextLong(NO_MARK + 1, Long.MAX_VALUE);
     }
 
+    /** Its upper half comes from the directory, so a snapshot from before the first start draws that half again. */
+    static long drawFoundersMark(long directory, RandomGenerator random) {
+        return (long) (Long.hashCode(directory) >>> 1) << Integer.SIZE | random.nextLong(1, 1L << Integer.SIZE);
+    }
+
+    /** Whether this ID has only one founder's mark, and the other has one that the same directory drew. */
+    public boolean isDrawnAgainFor(ClusterId other) {
+        List<String> marked = marks.keySet().stream()
+                .filter(founder -> markOf(founder) != NO_MARK)
+                .toList();
+        return marks.size() > 1
+                && marks.keySet().equals(other.marks.keySet())
+                && marked.size() == 1
+                && markOf(marked.getFirst()) >> Integer.SIZE == other.markOf(marked.getFirst()) >> Integer.SIZE;
+    }
+
+    private long markOf(String founder) {
+        return marks.getOrDefault(founder, NO_MARK);
+    }
+
     static ClusterId read(ByteReader in) {
         SortedMap<String, Long> marks = new TreeMap<>();
         in.list(item -> marks.put(item.string(), item.i64()));

@@ -218,6 +218,14 @@ public final class Identity implements ClusterLevel {
         }
     }
 
+    /** For a founder that has met no member yet, and so may have gone back to before its first start. */
+    void takeBackFirstMark(ClusterId ofSeed) {
+        if (!cluster().agreesWith(ofSeed) && cluster().isDrawnAgainFor(ofSeed)) {
+            LOG.warn("This directory has founded the cluster {} before, and joins it again", ofSeed);
+            become(wanted.with(ofSeed));
+        }
+    }
+
     void learnMarks(ClusterId other) {
         if (wanted.equals(present)
                 && !isSealed()
@@ -247,7 +255,11 @@ public final class Identity implements ClusterLevel {
                     "the data directory was prepared with init to found a cluster, but the seeds leave out " + node
                             + ". To join a cluster, start with an empty directory");
         }
-        return ClusterId.foundedBy(seeds, node, draw());
+        long directory = platform.disk().identity(Disk.IDENTITY_NAME);
+        return ClusterId.foundedBy(
+                seeds,
+                node,
+                ClusterId.drawFoundersMark(directory, platform.loop().random()));
     }
 
     private long draw() {

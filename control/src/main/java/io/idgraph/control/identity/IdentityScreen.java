@@ -80,6 +80,12 @@ public final class IdentityScreen implements PeerScreen {
             identity.consider(peer, theirs, wasDialed);
             return Objection.LATER;
         }
+        if (wasDialed && own.directoryVersion() == 0 && !own.isSealed() && !theirs.isSealed()) {
+            identity.takeBackFirstMark(theirs.cluster());
+            if (!identity.cluster().equals(own.cluster())) {
+                return Objection.LATER;
+            }
+        }
         Objection objection = own.isSealed() || theirs.isSealed()
                 ? objectionInRestore(peer, own, theirs)
                 : objectionToMember(own, theirs);

@@ -85,7 +85,7 @@ final class Losses {
         });
     }
 
-    /** A founder's copy from before its first start is a second {@code init}. The others refuse it, and say to empty it. */
+    /** Files copied before a founder's first start are a second {@code init}. The others refuse them, and say so. */
     private Runnable copyToPutBack(SimulatedNode node, boolean sameIdentities) {
         Drive.Image image = node.machine().drive().copy();
         boolean foundsAgain = cluster.isYetToFound(node);

@@ -30,7 +30,8 @@ final class IdentityWatch {
         if (now != null
                 && before != null
                 && before.disks() == node.disks()
-                && !before.cluster().agreesWith(now)) {
+                && !before.cluster().agreesWith(now)
+                && !before.cluster().isDrawnAgainFor(now)) {
             observer.fail(
                     "a promise was broken: " + node.name() + " went from cluster " + before.cluster() + " to " + now
                             + " unasked",
