@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Network;
+import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.Message;
 import io.idgraph.wire.ByteWriter;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader with a bug or bad memory hands out a wrong entry. */
@@ -50,10 +53,29 @@ class WrongEntryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only what fails inside a tenant's command is contained",
-            withExceptions = AssertionError.class)
     void anEntryThatNamesNoTenantStopsNoNode() {
+        logUnreadableEntry();
+
+        assertThat(cluster.nodeMachines()).allMatch(Machine::isRunning);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void itsShardsTenantsCanBeRecoveredAndTheOthersServe(int partitions) {
+        TenantEntry other = cluster.put("other", 1);
+        cluster.put("t", partitions);
+        cluster.world.runFor(10_000);
+        long saved = cluster.write("n0", tenant, link(1, "login:a", "cookie:a")).position(0);
+
+        logUnreadableEntry();
+
+        cluster.write("n0", other, link(1, "login:b"));
+        assertThat(cluster.failureOf("n0", service -> service.describe(tenant))).isEqualTo(Failure.SET_ASIDE);
+        cluster.awaitSetAside(true);
+        assertThat(cluster.recover(tenant, false).logEnd()).isEqualTo(saved);
+    }
+
+    private void logUnreadableEntry() {
         byte[] unknownKind = new ByteWriter().u8(2).u8(100).toBytes();
 
         var _ = cluster.node(cluster.leaderOfHome(tenant))
@@ -61,8 +83,6 @@ class WrongEntryTest {
                 .group(tenant.home())
                 .propose(unknownKind);
         cluster.world.runFor(5_000);
-
-        assertThat(cluster.nodeMachines()).allMatch(Machine::isRunning);
     }
 
     private static String followerOf(String leader) {

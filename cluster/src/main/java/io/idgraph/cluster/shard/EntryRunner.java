@@ -1,7 +1,11 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.ArchiveMarks;
+import io.idgraph.cluster.shard.Commands.SetAside;
+import io.idgraph.platform.InternalErrors;
+import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +17,24 @@ record EntryRunner(Shard shard, MixedBatchRunner mixedBatches, ShardLosses losse
         List<CompletableFuture<?>> results = new ArrayList<>();
         var in = new ByteReader(entry);
         int version = in.requireVersion("an entry of a shard's log", Command.FORMAT_VERSION);
-        while (in.hasMore()) {
-            runNext(in, version, freshAt, results);
+        try {
+            while (in.hasMore()) {
+                runNext(in, version, freshAt, results);
+            }
+        } catch (MalformedException unreadable) {
+            InternalErrors.report(unreadable);
+            setAllAside(freshAt);
         }
         return new Proposer.Accepted(results);
+    }
+
+    /** The entry may have been for any of them. Every replica has the same bytes, so stopping would stop three nodes. */
+    private void setAllAside(long freshAt) {
+        var order = new SetAside("shard " + shard.id() + " has logged an entry that cannot be read", null);
+        shard.tenants().stream()
+                .filter(tenant -> !tenant.isDropped())
+                .toList()
+                .forEach(tenant -> Futures.detach(shard.accept(order.commandFor(tenant.ref()), freshAt)));
     }
 
     private void runNext(ByteReader in, int version, long freshAt, List<CompletableFuture<?>> results) {

@@ -131,11 +131,7 @@ final class Proposer {
                         if (thrown != null) {
                             proposals.get(i).result().completeExceptionally(thrown);
                         } else {
-                            proposals
-                                    .get(i)
-                                    .follow(((Accepted) Objects.requireNonNull(applied))
-                                            .results()
-                                            .get(i));
+                            proposals.get(i).follow(((Accepted) Objects.requireNonNull(applied)).resultOf(i));
                         }
                     }
                 });
@@ -143,7 +139,13 @@ final class Proposer {
     }
 
     /** What applying an entry gives: for each command, its result once it has run. */
-    record Accepted(List<CompletableFuture<?>> results) {}
+    record Accepted(List<CompletableFuture<?>> results) {
+        CompletableFuture<?> resultOf(int command) {
+            return command < results.size()
+                    ? results.get(command)
+                    : ServiceException.failed(Failure.UNAVAILABLE, "the command's entry cannot be read");
+        }
+    }
 
     private record Lingering(WriteCall call, BitSet admitted, Proposal<byte[]> proposal) {
         boolean hasPartOf(int tenant) {
