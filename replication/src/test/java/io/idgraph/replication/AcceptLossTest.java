@@ -41,6 +41,24 @@ class AcceptLossTest {
     }
 
     @Test
+    void aFollowerThatInheritsKnowsEveryAcknowledgedValueToBeCertain() {
+        TestCluster three = TestCluster.ofThree(ReplicationSettings.defaults());
+        three.history(0).needsConfirmations = true;
+        three.machine("c").kill();
+        three.write(3);
+        three.machine("a").kill();
+        three.machine("b").losePower();
+        List.of("b", "c").forEach(three::start);
+        three.world.runFor(5_000);
+
+        three.acceptLoss(List.of("a"));
+
+        three.awaitLeader(0);
+        assertThat(three.history(0).hasResumedAfterLoss).isTrue();
+        assertThat(three.history(0).certainValues).isGreaterThanOrEqualTo(5 + 3);
+    }
+
+    @Test
     void anAbsentNodeMustBeNamedAndLosesItsLaterEntriesIfItReturns() {
         cluster.machine("c").kill();
         cluster.write(200);

@@ -12,6 +12,7 @@ final class History {
     private final List<Long> lost = new ArrayList<>();
 
     boolean needsConfirmations;
+    int certainValues = Integer.MAX_VALUE;
     boolean hasResumedAfterLoss;
     int secondsOfLoss;
 

@@ -63,6 +63,11 @@ final class Ledger implements StateMachine {
         return history.needsConfirmations;
     }
 
+    @Override
+    public void beforeUncertainEntries(int seconds) {
+        history.certainValues = values.size();
+    }
+
     int restored() {
         return restored;
     }
