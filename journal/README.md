@@ -83,6 +83,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [forgetful-disks](forgetful-disks.md): the first attempt to notice a rolled-back disk.
 - [disk-rule](disk-rule.md): the one rule that replaced it.
 - [parting-word](parting-word.md): a planned reboot beside a dead node.
+- [disks-that-look-alike](disks-that-look-alike.md): the losses and waits that no rule can end.
 - [checkpoint-cost](checkpoint-cost.md): cheaper checkpoints, and when they are written.
 - [large-shards](large-shards.md): checkpoints and rebuilds of very large shards.
 - [replica-digests](replica-digests.md): comparing replicas' records.

@@ -62,3 +62,5 @@ Words admitted 10 replicas in the first 130 seeds. A planted witness that keeps 
 
 `SecondFaultTest.aMajorityServesAfterOneOfThemReboots` cut B's power, which no safe rule can serve through. It is now `aMajorityServesAfterOneOfThemIsStoppedAndRebooted`, with six seconds and a
 planned stop before the cut. Its old steps are in `PartingWordTest.aCrashWaitsForAnOperator`, which requires the wait.
+
+Since 0.5.1 the witness [keeps the word only in memory](bugs/given-up-witness-admits-snapshot.md).

@@ -63,3 +63,5 @@ drop synced entries after an ordinary power loss, where a mistake would lose ack
 
 **Settled in 0.5.0** by the third row: feeds and exports give a cursor with [a digest of the log](../exact-prefix.md), and Alice's gets 410. A bare position can still repeat, as shown above.
 `OverwrittenWriteTest.norDoesItPassForTheOtherWriteWithAReaderWhoHasItsDigest` replaces `norAPosition`.
+
+**Fixed in 0.5.1** by [the second round](position-given-twice.md), which drops nothing from the log.

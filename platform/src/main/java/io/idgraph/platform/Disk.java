@@ -70,6 +70,9 @@ public interface Disk {
     /** All zeros if there is none. */
     byte[] lastNote();
 
+    /** Those of the machine's other directories, as they were when this one was opened. */
+    List<byte[]> otherNotes();
+
     /** Keeps the era of a restore in the same way. */
     void noteEra(int era);
 

@@ -41,6 +41,20 @@ class SecondFaultTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the witness may only be cut off", withExceptions = AssertionError.class)
+    void theFirstTwoOfThreeThatStoppedInTurnServe() {
+        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+        cluster.stop("a");
+        cluster.world.runFor(6_000);
+        cluster.stop("b");
+        cluster.stop("c");
+
+        List.of("a", "b").forEach(cluster::start);
+
+        cluster.write(1);
+    }
+
+    @Test
     void aDamagedCheckpointIsMendedBeforeTheNextCopyRots() {
         TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
         cluster.write(0, 100, 1000);

@@ -70,6 +70,21 @@ class UnseenRollbackTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the power may as well have gone earlier", withExceptions = LostWrites.class)
+    void norTwoDisksThatLieAboutTheirSyncs() {
+        cluster.machine("c").kill();
+        Drive.Image syncedOnA = cluster.drive("a").copy();
+        Drive.Image syncedOnB = cluster.drive("b").copy();
+        writeAndKillAll();
+
+        cluster.rebootOnSnapshot("a", syncedOnA);
+        cluster.rebootOnSnapshot("b", syncedOnB);
+        cluster.start("c");
+
+        assertWaitsOrHasEveryWrite();
+    }
+
+    @Test
     void norASnapshotThatNobodyVouchesFor() {
         rollBackBBesideALaggingC();
 
@@ -155,6 +170,24 @@ class UnseenRollbackTest {
         cluster.start("c");
         cluster.world.runFor(3_000);
         cluster.vouch();
+
+        assertWaitsOrHasEveryWrite();
+        cluster.assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    void norAVolumeThatItsNodeLeftForAClone() {
+        cluster.machine("c").kill();
+        cluster.machine("b").kill();
+        Drive.Image leftBehind = cluster.drive("b").copy();
+        cluster.drive("b").mountAtOtherPath();
+        cluster.start("b");
+        cluster.vouch();
+        writeAndKillAll();
+
+        cluster.drive("b").restore(leftBehind, true);
+        cluster.drive("b").mountAtOtherPath();
+        List.of("b", "c").forEach(cluster::start);
 
         assertWaitsOrHasEveryWrite();
         cluster.assertWaitsForAAndLosesNothing();

@@ -177,6 +177,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public List<byte[]> otherNotes() {
+        return note.others();
+    }
+
+    @Override
     public void noteEra(int era) {
         eraNote().write(ByteBuffer.allocate(NOTE_BYTES).putInt(era).array());
     }

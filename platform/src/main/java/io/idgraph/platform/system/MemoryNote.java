@@ -14,7 +14,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class MemoryNote implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryNote.class);
 
+    private final List<byte[]> others = new ArrayList<>();
     private byte[] note = new byte[Disk.NOTE_BYTES];
     private @Nullable Path file;
     private @Nullable FileChannel channel;
@@ -37,12 +40,12 @@ final class MemoryNote implements AutoCloseable {
     MemoryNote(Path sharedMemory, Path dataDirectory, String suffix) {
         try {
             Path notes = ownDirectory(sharedMemory);
-            if (suffix.isEmpty()) {
-                deleteOrphans(notes);
-            }
             Path path = dataDirectory.toRealPath();
             byte[] whereabouts = Whereabouts.of(path);
             file = notes.resolve(UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)) + suffix);
+            if (suffix.isEmpty()) {
+                readOthers(notes);
+            }
             channel = OwnerOnly.open(file, CREATE, WRITE);
             channel.write(ByteBuffer.wrap(whereabouts), Disk.NOTE_BYTES);
             channel.truncate(Disk.NOTE_BYTES + whereabouts.length);
@@ -56,6 +59,10 @@ final class MemoryNote implements AutoCloseable {
 
     byte[] read() {
         return note.clone();
+    }
+
+    List<byte[]> others() {
+        return others;
     }
 
     void write(byte[] newNote) {
@@ -90,11 +97,13 @@ final class MemoryNote implements AutoCloseable {
         return notes;
     }
 
-    private static void deleteOrphans(Path notes) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(notes)) {
+    private void readOthers(Path notes) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(notes, other -> !other.equals(file))) {
             for (Path other : files) {
                 try {
-                    deleteIfOrphan(other);
+                    byte[] bytes = Files.readAllBytes(other);
+                    others.add(Arrays.copyOf(bytes, Disk.NOTE_BYTES));
+                    deleteIfOrphan(other, bytes);
                 } catch (IOException e) {
                     LOG.debug("Cannot judge {}, which another node may have deleted first", other, e);
                 } catch (InvalidPathException e) {
@@ -104,8 +113,7 @@ final class MemoryNote implements AutoCloseable {
         }
     }
 
-    private static void deleteIfOrphan(Path note) throws IOException {
-        byte[] bytes = Files.readAllBytes(note);
+    private static void deleteIfOrphan(Path note, byte[] bytes) throws IOException {
         if (bytes.length > Disk.NOTE_BYTES
                 && Whereabouts.isKnownToBeGone(Arrays.copyOfRange(bytes, Disk.NOTE_BYTES, bytes.length))) {
             try (FileChannel orphan = FileChannel.open(note, WRITE)) {

@@ -43,6 +43,18 @@ class MemoryNoteTest {
     }
 
     @Test
+    void andSeesTheOthers() throws IOException {
+        replaceNote(memory, data, 1);
+        replaceNote(memory, Files.createDirectory(data.resolve("other")), 2);
+
+        try (var note = new MemoryNote(memory, data)) {
+            assertThat(note.others())
+                    .singleElement()
+                    .satisfies(other -> assertThat(other).containsOnly(2));
+        }
+    }
+
+    @Test
     void theNoteOfADeletedDirectoryIsDeletedByTheNextStart() throws IOException {
         Path doomed = Files.createDirectory(data.resolve("doomed"));
         replaceNote(memory, doomed, 1);

@@ -141,7 +141,8 @@ final class LogRecovery {
         switch (note.judge(chain)) {
             case WHOLE -> trust = wasUnchecked ? Trust.UNPROVEN : Trust.PROVEN;
             case CUT_SHORT -> outOfDate("The log ends before the point that this machine last synced it to");
-            case REPLACED -> outOfDate("This node has since run on other data at this path");
+            case REPLACED ->
+                outOfDate("This node has since run on a clone of this directory, or on other data at this path");
             case UNKNOWN -> {
                 trust = Trust.UNPROVEN;
                 if (isLastFrameDamaged) {

@@ -13,7 +13,7 @@ final class SyncNote {
     enum Verdict {
         WHOLE,
         CUT_SHORT,
-        /** The node last wrote to another directory at this path, as when a volume was not mounted. */
+        /** The node last wrote to a clone elsewhere, or to other data at this path, as when a volume was not mounted. */
         REPLACED,
         /** The directory has no note, or has since been written to by a node that kept its note elsewhere. */
         UNKNOWN
@@ -54,6 +54,10 @@ final class SyncNote {
     }
 
     Verdict judge(List<LogSegment> chain) {
+        if (disk.otherNotes().stream().anyMatch(other -> isOfLaterClone(new ByteReader(other), chain.getLast()))) {
+            return Verdict.REPLACED;
+        }
+
         ByteReader note = new ByteReader(disk.lastNote());
         long identity = note.i64();
         long number = note.i32();
@@ -72,6 +76,11 @@ final class SyncNote {
         return chain.stream().allMatch(segment -> hasAtMostOneFrameAfter(segment, number, length))
                 ? Verdict.WHOLE
                 : Verdict.UNKNOWN;
+    }
+
+    /** Each start begins a segment. */
+    private boolean isOfLaterClone(ByteReader note, LogSegment newest) {
+        return note.i64() == newest.link.identity() && note.i32() > newest.number && note.i32() == writer;
     }
 
     /** A node can be killed between writing a frame and noting it, and again at the first frame of each later start. */

@@ -36,6 +36,8 @@ public final class Drive {
     /** Kept in the machine's memory, so only a power loss touches it. */
     byte[] note = new byte[Disk.NOTE_BYTES];
 
+    byte[] noteAtOtherPath = new byte[Disk.NOTE_BYTES];
+
     int era;
 
     long changesOnLoop;
@@ -171,6 +173,13 @@ public final class Drive {
         return note.clone();
     }
 
+    /** There are two paths, each with its own note. */
+    public void mountAtOtherPath() {
+        byte[] left = note;
+        note = noteAtOtherPath;
+        noteAtOtherPath = left;
+    }
+
     public byte[] contentOf(String name) {
         byte[] bytes = new byte[file(name).size()];
         file(name).read(0, bytes, 0, bytes.length);
@@ -276,6 +285,7 @@ public final class Drive {
     void losePower() {
         era = 0;
         note = new byte[Disk.NOTE_BYTES];
+        noteAtOtherPath = new byte[Disk.NOTE_BYTES];
         replaceFiles(world.pick(directoryHistory));
         files.values().forEach(Inode::losePower);
     }

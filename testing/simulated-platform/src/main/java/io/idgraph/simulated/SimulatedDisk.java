@@ -129,6 +129,11 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public List<byte[]> otherNotes() {
+        return List.of(drive.noteAtOtherPath);
+    }
+
+    @Override
     public void noteEra(int era) {
         if (!loop.isStopped()) {
             drive.era = era;

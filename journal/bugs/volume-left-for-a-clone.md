@@ -1,0 +1,9 @@
+# A volume that its node had left for a clone was still proven
+
+- **Found by** a model that reopened [the directory that was left behind](k2-left-behind-directory.md).
+- **It showed** in a seeded test. With one node away, a second moved to a clone of its volume at another path, was truly vouched for, and acknowledged writes. Started on the original, it served without them.
+- **Cause:** each path has its own note. Copied files are safe, since they count only after a roll call, in which every member learns of the new run.
+- **Fix:** a start also reads the machine's other notes. One of the same node and directory with a later segment makes the disk old.
+- **Cost:** none. Those files were already read to delete orphans.
+- **Left:** a clone that ran on another machine, which [looks like a restart](../disks-that-look-alike.md).
+- **Tests:** `UnseenRollbackTest.norAVolumeThatItsNodeLeftForAClone` and `MemoryNoteTest.andSeesTheOthers`.
