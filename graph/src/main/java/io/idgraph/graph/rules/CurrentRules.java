@@ -66,7 +66,7 @@ final class CurrentRules implements Rulebook {
             case UNSUPPRESS -> {
                 boolean liftedAll = true;
                 for (int i = 0; i < event.identifierCount(); i++) {
-                    liftedAll &= home.erasures().unsuppress(event.identifier(i), event.ts());
+                    liftedAll &= home.erasures().unsuppress(event.identifier(i), event.ts(), home.policy());
                 }
                 decision.outcomes().add(liftedAll ? Status.APPLIED : Status.STALE);
             }

@@ -70,7 +70,15 @@ public record Bars(Horizons horizons, List<Floor> floors) {
                         named,
                         Flags.ONLY_NAMED | (suppressesUndated ? Flags.SUPPRESS : 0)));
             }
-            if (suppresses && floor.suppressedAt() > (own == null ? Floor.UNDATED : own.suppressedAt())) {
+            long ownTime = own == null ? Floor.UNDATED : own.suppressedAt();
+            boolean wasLiftedBetween = suppresses
+                    && !suppressesUndated
+                    && floor.changedAt() > keptThrough
+                    && floor.suppressedAt() < ownTime;
+            if (wasLiftedBetween) {
+                entries.add(Op.UNSUPPRESS, id, 0, named);
+            }
+            if (wasLiftedBetween || (suppresses && floor.suppressedAt() > ownTime)) {
                 entries.add(new Event(
                         Op.ERASE,
                         DATED_ID_START + position,

@@ -5,6 +5,7 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
@@ -197,10 +198,10 @@ public final class Erasures {
     }
 
     /** Returns false if a newer suppression stays. One without a time, as a restore sends it, lifts any. */
-    public boolean unsuppress(Identifier identifier, long ts) {
+    public boolean unsuppress(Identifier identifier, long ts, Policy policy) {
         Floor floor = floorOf(identifier.packed(), 0);
         if (floor != null && floor.state() == Floor.State.SUPPRESSED) {
-            if (ts != 0 && ts < floor.suppressedAt()) {
+            if (ts != 0 && ts < floor.liftableFrom(policy)) {
                 return false;
             }
             suppressed--;

@@ -1,6 +1,8 @@
 package io.idgraph.graph.state;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -141,6 +143,13 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
     /** Every link that it covers now counts as erased. */
     Floor allErased() {
         return new Floor(of, changedAt, periods, suppressedAt, ts());
+    }
+
+    /** A suppression from before the fifth edition is no newer than its floor was then, nor than the upgrade. */
+    long liftableFrom(Policy policy) {
+        return suppressedAt == UNDATED && policy.edition().isAtLeast(Edition.FIFTH)
+                ? Math.min(erasedTs, policy.editionSince())
+                : suppressedAt;
     }
 
     Floor withSuppressionAt(long ts) {

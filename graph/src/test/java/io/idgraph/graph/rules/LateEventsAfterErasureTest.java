@@ -19,7 +19,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateEventsAfterErasureTest {
     private static final long NOW = 1_767_225_600_000L;
@@ -52,16 +51,15 @@ class LateEventsAfterErasureTest {
 
     @Test
     void aTenantThatHasGoneBackGetsTheTimeOfASuppression() {
-        goBackToBeforeASuppression(Edition.FIFTH);
+        goBackToBeforeASuppression(Edition.FIFTH, NOW);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "it gets its floors before it is upgraded again")
-    void soDoesOneThatHasGoneBackToBeforeItsUpgrade() {
-        goBackToBeforeASuppression(Edition.FOURTH);
+    void oneThatHasGoneBackToBeforeItsUpgradeTakesItsFloorForThatTime() {
+        goBackToBeforeASuppression(Edition.FOURTH, NOW + 5);
     }
 
-    private void goBackToBeforeASuppression(Edition then) {
+    private void goBackToBeforeASuppression(Edition then, long liftableFrom) {
         tenant.home.changePolicy(PolicyChange.NONE.under(then));
         tenant.apply(link(NOW - 9, ADA, "cookie:c"));
         LocalTenant back = tenant.restoredCopy();
@@ -73,10 +71,60 @@ class LateEventsAfterErasureTest {
                 .toBytes()));
 
         back.apply(bars.entriesFor(back.home.erasures(), 1, back.home.position()));
+        back.home.changePolicy(PolicyChange.upgrade(NOW + 9));
 
         assertThat(back.status(event(Op.UNSUPPRESS, "old", NOW - 1, ADA))).isEqualTo(Status.STALE);
-        assertThat(back.status(event(Op.UNSUPPRESS, "new", NOW, ADA))).isEqualTo(Status.APPLIED);
+        assertThat(back.status(event(Op.UNSUPPRESS, "new", liftableFrom, ADA))).isEqualTo(Status.APPLIED);
         assertThat(back.status(link(NOW + 5, ADA))).isEqualTo(Status.ERASED);
         assertThat(back.status(link(NOW + 6, ADA))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void anOlderUnsuppressLiftsNoSuppressionFromBeforeTheUpgrade() {
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
+        tenant.apply(suppression(NOW), link(NOW + 99, ADA));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW + 9));
+
+        assertThat(tenant.status(event(Op.UNSUPPRESS, "old", NOW - 1, ADA))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(event(Op.UNSUPPRESS, "new", NOW + 9, ADA))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aTenantThatHasGoneBackLosesTheTimeOfALiftedSuppression() {
+        tenant.apply(suppression(NOW + 100));
+        LocalTenant back = tenant.restoredCopy();
+        tenant.apply(event(Op.UNSUPPRESS, "u", NOW + 110, ADA), suppression(NOW + 50));
+
+        var bars = new Bars(
+                Horizons.NONE,
+                List.of(tenant.home.erasures().floorOf(identifier(ADA).packed(), 0)));
+        back.apply(bars.entriesFor(back.home.erasures(), 1, 1));
+
+        assertThat(back.status(event(Op.UNSUPPRESS, "old", NOW + 40, ADA))).isEqualTo(Status.STALE);
+        assertThat(back.status(event(Op.UNSUPPRESS, "new", NOW + 60, ADA))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void anErasureThatWasRefusedBeforeTheUpgradeStaysRefusedAfterASplit() {
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
+        tenant.apply(
+                link(NOW, "login:cy", "cookie:own"),
+                link(NOW, "login:bob", "cookie:c"),
+                event(Op.RELEASE, "r", NOW, ADA, "cookie:c"));
+        assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW + 1));
+        tenant.apply(event(Op.UNLINK, "u", NOW + 2, ADA, "cookie:c"));
+
+        assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
+        assertThat(tenant.status(request("cookie:own", NOW))).isEqualTo(Status.APPLIED);
+        assertThat(tenant.status(request(ADA, NOW + 3))).isEqualTo(Status.APPLIED);
+    }
+
+    private static Event suppression(long ts) {
+        return new Event(Op.ERASE, "e" + ts, ts, List.of(identifier(ADA)), Flags.SUPPRESS);
+    }
+
+    private static Event request(String named, long ts) {
+        return new Event(Op.ERASE, "e", ts, List.of(identifier(named)), Flags.IF_ONE_PERSON);
     }
 }

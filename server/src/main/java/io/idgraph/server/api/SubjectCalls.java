@@ -13,14 +13,20 @@ import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.Response;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that a tenant keeps on one person. */
 record SubjectCalls(Tenants tenants, IntSupplier level) {
     /** The retractions are null while nodes of 0.5.0 may have to answer. */
     record Kept(Subject subject, @Nullable RetractionPage retracted) {}
+
+    private static final int SEARCHES_MAX = 2;
 
     List<Route> routes() {
         return List.of(Route.get(Route.TENANT + "/subject", Access.READ, tenants.withSpelling(this::subject)));
@@ -30,26 +36,58 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
         Identifier asked = spelling.identifier(call, "identifier");
         long atLeast = call.atLeast();
         ReadFloors floors = tenants.floors().of(call);
-        return tenants.onLoop(
-                        call,
-                        (service, tenant) -> floors.read(
-                                        tenant,
-                                        atLeast,
-                                        least -> service.read(tenant, Query.subject(asked), least),
-                                        Subject::asOf)
-                                .thenCompose(found -> withRetractions(service, tenant, asked, found)))
+        return tenants.onLoop(call, (service, tenant) -> {
+                    LongFunction<CompletableFuture<Subject>> read = from -> floors.read(
+                            tenant, from, least -> service.read(tenant, Query.subject(asked), least), Subject::asOf);
+                    return read.apply(atLeast)
+                            .thenCompose(found -> level.getAsInt() < Levels.SECOND
+                                    ? CompletableFuture.completedFuture(new Kept(found, null))
+                                    : new Search(service, tenant, asked, read).after(found, SEARCHES_MAX));
+                })
                 .thenApply(SubjectCalls::answer);
     }
 
-    private CompletableFuture<Kept> withRetractions(
-            IdentityService service, TenantEntry tenant, Identifier asked, Subject found) {
-        if (level.getAsInt() < Levels.SECOND) {
-            return CompletableFuture.completedFuture(new Kept(found, null));
+    /** The walk for retractions has no one position, so it is whole only if the person is the same before and after it. */
+    private record Search(
+            IdentityService service,
+            TenantEntry tenant,
+            Identifier asked,
+            LongFunction<CompletableFuture<Subject>> read) {
+        CompletableFuture<Kept> after(Subject before, int searchesLeft) {
+            ProfileView profile = before.profile();
+            List<Identifier> members = profile == null ? null : profile.members();
+            return service.retractions(tenant, members == null ? List.of(asked) : members, before.asOf())
+                    .thenCompose(page -> read.apply(IdentityService.LATEST).thenCompose(now -> {
+                        Set<Set<Identifier>> standing = pairsOf(now);
+                        boolean hasChanged = versionOf(now) != versionOf(before) || !standing.equals(pairsOf(before));
+                        if (hasChanged && page.isLast() && searchesLeft > 1) {
+                            return after(now, searchesLeft - 1);
+                        }
+                        var retracted = page.pairs().stream()
+                                .filter(pair -> !standing.contains(nameOf(pair)))
+                                .toList();
+                        return CompletableFuture.completedFuture(
+                                new Kept(now, new RetractionPage(retracted, hasChanged ? 0 : page.nextKey())));
+                    }));
         }
-        ProfileView profile = found.profile();
-        List<Identifier> members = profile == null ? null : profile.members();
-        return service.retractions(tenant, members == null ? List.of(asked) : members, found.asOf())
-                .thenApply(retracted -> new Kept(found, retracted));
+
+        private static long versionOf(Subject subject) {
+            return subject.profile() instanceof ProfileView profile ? profile.version() : 0;
+        }
+
+        private static Set<Set<Identifier>> pairsOf(Subject subject) {
+            return Stream.concat(
+                            subject.links().stream().map(link -> List.of(link.a(), link.b())),
+                            subject.held().stream()
+                                    .map(hold ->
+                                            List.of(hold.pair().a(), hold.pair().b())))
+                    .map(Search::nameOf)
+                    .collect(Collectors.toSet());
+        }
+
+        private static Set<Identifier> nameOf(List<Identifier> pair) {
+            return pair.stream().map(Identifier::canonical).collect(Collectors.toSet());
+        }
     }
 
     static Response answer(Kept kept) {
