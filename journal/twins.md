@@ -41,3 +41,12 @@ The first edition counted a hub's retracted hashes of emails as partners of no t
 
 A concealed retraction and the time of a link from a very fast clock are kept as hashes, since a redelivery can come at any time. They are needless only beyond a
 horizon, and a hash does not say which type it has. Each concealed retraction goes with an unlink, whose ID is kept for ever anyway.
+
+## Fixes that would cost more than they save
+
+These were reasoned through, and not built.
+
+- Level 2 leaves more fillers out of links. So a link that a suppressed filler had dropped counts without it when it comes again. Screening by the event's time would
+  cure that, and let the filler join strangers in every older file.
+- A floor could carry the times of clocks that are over 30 days fast, as a span. Such a span can cover years of her real links.
+- A replay must keep its source's positions, so it cannot add the `detach` entries that a whole tenant's large erasure never needed.

@@ -6,4 +6,4 @@
 - **Fix:** the person is read again after the walk, and that read is the answer. If she has changed, the walk is repeated once, and the answer then says `truncated`.
 - **Cost:** a second read, and up to two more seconds.
 - **Not noticed:** a retracted pair within one profile that links and is retracted again during one walk.
-- **Test:** `SubjectSearchesTest`.
+- **Test:** `SubjectCallsTest`.

@@ -6,8 +6,8 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
-import io.idgraph.cluster.epoch.Epochs;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
@@ -17,34 +17,71 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread tenant erases Ada, whose kiosk has very many held pairs, while a release makes her several people. */
 @Tag("long")
 class CrowdedErasureTest {
     private static final String KIOSK = "device:kiosk";
     private static final int PER_WRITE = 5_000;
-    private static final int BEYOND_ONE_EPOCH = Epochs.LONE_ERASURE_PAIRS_MAX / PER_WRITE + 1;
+    private static final int MANY_WRITES = 27;
 
     private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
     private final RestoreFixture fixture = new RestoreFixture(cluster);
     private final TenantEntry tenant = fixture.tenant("t", 3);
 
     @Test
-    void oneThatFitsAnEpochIsAllOrNothingThoughItsLeaderDies() {
+    void oneOfAFewEpochsIsAllOrNothingThoughItsLeaderDies() {
         assertAllOrNothing(4, true);
     }
 
     @Test
     void noWriteComesBetweenTheEpochsOfALargerOne() {
-        assertAllOrNothing(BEYOND_ONE_EPOCH, false);
+        assertAllOrNothing(MANY_WRITES, false);
     }
 
     @Test
     void aLargerOneIsAllOrNothingThoughItsLeaderDies() {
-        assertAllOrNothing(BEYOND_ONE_EPOCH, true);
+        assertAllOrNothing(MANY_WRITES, true);
     }
 
-    private void assertAllOrNothing(int writes, boolean leaderDies) {
+    @Test
+    void noEpochTakesSoManyPairsThatItStallsTheShard() {
+        crowd(4);
+        long before = fixture.describe(tenant).position();
+
+        long erasure = cluster.write("n0", tenant, operator(Op.ERASE, "e", 2, "login:ada"))
+                .position(0);
+
+        assertThat(erasure - before)
+                .as("pairs detached ahead")
+                .isGreaterThan(4 * PER_WRITE - ErasurePlanner.HELD_PAIRS_MAX);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a replay cannot add entries that make way", withExceptions = AssertionError.class)
+    void aWholeTenantsLargeErasureIsReplayedIntoSeveralPartitions() {
+        TenantEntry whole = fixture.tenant("whole", 1);
+        fixture.archive();
+        fixture.snapshotAll();
+        for (int from = 0; from < 30_000; from += 1_000) {
+            cluster.write(
+                    "n0",
+                    whole,
+                    IntStream.range(from, from + 1_000)
+                            .mapToObj(i -> link(1, "login:" + i + "é".repeat(250), KIOSK))
+                            .toArray(Event[]::new));
+        }
+        cluster.write("n0", whole, operator(Op.ERASE, "e", 2, KIOSK));
+        cluster.world.runFor(20_000);
+
+        assertThat(fixture.describe(fixture.restore(RestoreFixture.one("whole", "copy", 3)))
+                        .counts()
+                        .held())
+                .isZero();
+    }
+
+    private void crowd(int writes) {
         cluster.write("n0", tenant, link(1, "login:ada", KIOSK));
         for (int from = 0; from < writes * PER_WRITE; from += PER_WRITE) {
             cluster.write(
@@ -54,6 +91,10 @@ class CrowdedErasureTest {
                             .mapToObj(i -> link(1, "login:u" + i, KIOSK))
                             .toArray(Event[]::new));
         }
+    }
+
+    private void assertAllOrNothing(int writes, boolean leaderDies) {
+        crowd(writes);
         String leader = cluster.leaderOfHome(tenant);
         long before = fixture.describe(tenant).position();
 

@@ -51,9 +51,6 @@ public final class Epochs {
     /** For writes that have gathered. Beyond this, a round of the draft would hold the loop for several milliseconds. */
     private static final int GATHERED_EVENTS_PER_SLICE = 9_000;
 
-    /** An erasure that is alone in its epoch may make it long, since only so is it all or nothing. */
-    public static final int LONE_ERASURE_PAIRS_MAX = 16 * ErasurePlanner.HELD_PAIRS_MAX;
-
     private static final int DRAFTS_MAX = 3;
 
     /** One is committed while another runs. */
@@ -163,8 +160,7 @@ public final class Epochs {
         context.counts().drafted(hasGathered, view.epoch() < home.view().epoch());
         var drafting = new Drafting(context);
         if (erases) {
-            int pairsMax = EventBatch.count(batches) == 1 ? LONE_ERASURE_PAIRS_MAX : ErasurePlanner.HELD_PAIRS_MAX;
-            var planner = new ErasurePlanner(home.rules(), view.placement(), batches, pairsMax);
+            var planner = new ErasurePlanner(home.rules(), view.placement(), batches, ErasurePlanner.HELD_PAIRS_MAX);
             drafts.add(new Draft(parts, view.epoch(), drafting.draft(tenant.ref(), view, planner), planner::wayOut));
         } else {
             var result = drafting.draft(shard.id(), tenant.ref(), view, batches, isRushed && isBusy(), begun++);

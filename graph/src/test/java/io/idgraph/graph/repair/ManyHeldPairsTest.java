@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An end's held pairs can be found however many they are, and their retries keep their order across steps. */
 class ManyHeldPairsTest {
@@ -108,6 +109,20 @@ class ManyHeldPairsTest {
 
         assertThat(tenant.repair()).extracting(Event::op).containsExactly(Op.PART, Op.RETRY);
         assertThat(tenant.together(guest, "login:b")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "retries are given out in the order of their tasks", withExceptions = AssertionError.class)
+    void anUnrelatedRetryDoesNotWaitForThem() {
+        tenant.apply(event(Op.UNBLOCK, "u", 0, KIOSK));
+
+        tenant.apply(
+                link(1, "login:a", "crm:c"), link(2, "login:b", "crm:c"), event(Op.UNLINK, "u", 3, "login:a", "crm:c"));
+
+        assertThat(tenant.repair().stream()
+                        .limit(DuePairs.PAIRS_PER_STEP)
+                        .anyMatch(retry -> retry.identifiers().contains(Identifier.of("login:b"))))
+                .isTrue();
     }
 
     private static List<String> cookies(int from, int to) {

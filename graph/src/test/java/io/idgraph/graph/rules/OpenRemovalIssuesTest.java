@@ -9,9 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Bars;
+import io.idgraph.graph.state.Horizons;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -78,5 +83,43 @@ class OpenRemovalIssuesTest {
         tenant.apply(event(Op.EXPIRE, "cookie", NOW + 90 * DAY, BROWSER));
 
         assertThat(tenant.home.giants().size(Table.OPS)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a floor does not carry ignored times", withExceptions = AssertionError.class)
+    void aLinkFromAVeryFastClockRevivesNobodyAfterTheTenantHasGoneBack() {
+        LocalTenant back = tenant.restoredCopy();
+        tenant.apply(untimed(NOW + 60 * DAY, ADA, BROWSER), event(Op.ERASE, "e", NOW, ADA));
+        var bars = new Bars(
+                Horizons.NONE,
+                List.of(tenant.home.erasures().floorOf(identifier(ADA).packed(), 0)));
+        back.apply(bars.entriesFor(back.home.erasures(), 0, 0));
+
+        back.apply(link(NOW + 60 * DAY, ADA, BROWSER));
+
+        assertThat(back.resolve(ADA)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "level 2 leaves the filler out before the rules see it",
+            withExceptions = AssertionError.class)
+    void aLinkThatASuppressedFillerDroppedStaysDropped() {
+        String filler = "login:sha256=e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+        tenant.apply(
+                new Event(Op.ERASE, "e", NOW, List.of(identifier(filler)), Flags.SUPPRESS),
+                link(NOW + 1, filler, BROWSER));
+        Normaliser normaliser = Normaliser.of(Policy.DEFAULT.spelling());
+
+        tenant.apply(link(
+                NOW + 1,
+                Stream.of(filler, BROWSER)
+                        .filter(each -> {
+                            normaliser.parse(each);
+                            return normaliser.strictLinkFlaw() == null;
+                        })
+                        .toArray(String[]::new)));
+
+        assertThat(tenant.resolve(BROWSER)).isNull();
     }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.control.api.Levels;
-import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.RetractionPage;
 import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -42,21 +42,20 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
                     return read.apply(atLeast)
                             .thenCompose(found -> level.getAsInt() < Levels.SECOND
                                     ? CompletableFuture.completedFuture(new Kept(found, null))
-                                    : new Search(service, tenant, asked, read).after(found, SEARCHES_MAX));
+                                    : new Search(
+                                                    seen -> service.retractions(
+                                                            tenant, endsOf(seen, asked), seen.asOf()),
+                                                    read)
+                                            .after(found, SEARCHES_MAX));
                 })
                 .thenApply(SubjectCalls::answer);
     }
 
     /** The walk for retractions has no one position, so it is whole only if the person is the same before and after it. */
-    private record Search(
-            IdentityService service,
-            TenantEntry tenant,
-            Identifier asked,
-            LongFunction<CompletableFuture<Subject>> read) {
+    record Search(
+            Function<Subject, CompletableFuture<RetractionPage>> walk, LongFunction<CompletableFuture<Subject>> read) {
         CompletableFuture<Kept> after(Subject before, int searchesLeft) {
-            ProfileView profile = before.profile();
-            List<Identifier> members = profile == null ? null : profile.members();
-            return service.retractions(tenant, members == null ? List.of(asked) : members, before.asOf())
+            return walk.apply(before)
                     .thenCompose(page -> read.apply(IdentityService.LATEST).thenCompose(now -> {
                         Set<Set<Identifier>> standing = pairsOf(now);
                         boolean hasChanged = versionOf(now) != versionOf(before) || !standing.equals(pairsOf(before));
@@ -88,6 +87,11 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
         private static Set<Identifier> nameOf(List<Identifier> pair) {
             return pair.stream().map(Identifier::canonical).collect(Collectors.toSet());
         }
+    }
+
+    private static List<Identifier> endsOf(Subject subject, Identifier asked) {
+        List<Identifier> members = subject.profile() instanceof ProfileView profile ? profile.members() : null;
+        return members == null ? List.of(asked) : members;
     }
 
     static Response answer(Kept kept) {
