@@ -63,6 +63,17 @@ class RemadeTenantTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a deletion does not wait for the tenant's home", withExceptions = AssertionError.class)
+    void theFarSideServesNoDeletedTenant() {
+        start(1, Levels.SECOND);
+        TenantEntry tenant = tenantWithFarHome();
+        deleteBehindCut(tenant.name());
+
+        assertThat(cluster.failureOf("n3", service -> service.write(tenant, "", LINK)))
+                .isNotNull();
+    }
+
+    @Test
     void soDoesARestoreUnderThatName() {
         start(1, Levels.SECOND);
         String name = tenantWithFarHome().name();

@@ -40,6 +40,25 @@ class NodeHealthTest {
     }
 
     @Test
+    void aJoinerThatOnlyReachesOtherOutsidersIsNotReady() {
+        world.addMachine("n3");
+        world.network().isolate(List.of("n2", "n3"));
+        cluster.start("n3");
+
+        assertThat(world.runUntil(health("n3")::isReady, 40_000)).isFalse();
+        world.network().heal();
+        assertThat(world.runUntil(health("n3")::isReady, 20_000)).isTrue();
+    }
+
+    @Test
+    void aStartingNodeDoesNotCallItsDiskFull() {
+        world.machine("n2").kill();
+        cluster.start("n2");
+
+        assertThat(cluster.replicas("n2").hasFullDisk()).isFalse();
+    }
+
+    @Test
     void aNodeThatOnlyHearsIsNotReady() {
         world.network().cutOneWay("n2", "n0");
         world.network().cutOneWay("n2", "n1");

@@ -106,9 +106,11 @@ public final class LocalReplicas {
         return keptShards().allMatch(shard -> isWithin(shard.id(), millis) || replicas.isLoading(shard.id()));
     }
 
-    /** Whether one is, or there is none. */
+    /** Whether one is, or this node is a member without any. */
     boolean anyWithin(long millis) {
-        return keptShards().findAny().isEmpty() || keptShards().anyMatch(shard -> isWithin(shard.id(), millis));
+        return keptShards().findAny().isEmpty()
+                ? copy.catalog().node(self.id()) != null
+                : keptShards().anyMatch(shard -> isWithin(shard.id(), millis));
     }
 
     List<ShardLoad> loadsOfLedShards() {

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer that has proved the old secret ignores the goodbye, and goes on sending. The test makes the ticks. */
 class OutdatedConnectionTest {
@@ -47,6 +48,16 @@ class OutdatedConnectionTest {
     @Test
     void itIsCutOffWithinSevenSecondsOfAnyOtherChange() {
         assertThat(millisUntilClosed()).isBetween(4_000, 7_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it says goodbye before its successor is dialed", withExceptions = AssertionError.class)
+    void itCarriesMessagesWhileItsSuccessorTakesThreeSecondsToOpen() {
+        var random = new SplittableRandom(1);
+        for (int millis = 0; millis < 3_000; millis += PeerTimeouts.DEFAULT.tickMillis()) {
+            connection.tickOutdated(random);
+        }
+        assertThat(connection.isOpen()).isTrue();
     }
 
     private int millisUntilClosed() {
