@@ -29,6 +29,17 @@ class ColdRestoreTest extends ColdRestoreFixture {
     }
 
     @Test
+    void aRecoveryThatIsAskedForAgainAtOnceGivesTheSameReport() {
+        archiveLink("login:eve");
+        restoreBackup();
+
+        assertThat(recover("shop", EXACT)).isEqualTo(recover("shop", EXACT));
+        assertThatThrownBy(() -> recover("shop", RecoveryRequest.DISCARD)).hasMessageContaining("nothing to recover");
+        cluster.world.runFor(11_000);
+        assertThatThrownBy(() -> recover("shop", EXACT)).hasMessageContaining("nothing to recover");
+    }
+
+    @Test
     void theFolderOfAnEarlierRestoreCountsToo() {
         restoreBackup();
         archive.archive();

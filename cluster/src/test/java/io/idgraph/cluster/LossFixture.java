@@ -30,7 +30,11 @@ abstract class LossFixture {
     }
 
     LossFixture(NodeSettings settings) {
-        cluster = new TestCluster(settings);
+        this(new TestCluster(settings));
+    }
+
+    LossFixture(TestCluster cluster) {
+        this.cluster = cluster;
     }
 
     static List<String> others(String node) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.IdgraphException;
 import io.idgraph.client.RecoverOptions;
 import io.idgraph.client.Recovered;
 import io.idgraph.client.Request;
@@ -36,12 +37,12 @@ public final class TenantCommand {
         String name = "";
 
         @Mixin
-        private Connection connection = new Connection();
+        Connection connection = new Connection();
 
         @Mixin
         Terminal terminal = new Terminal();
 
-        abstract Request request(Tenant tenant);
+        abstract Request request(Tenant tenant) throws IOException;
 
         @Override
         public Integer call() throws IOException {
@@ -148,8 +149,20 @@ public final class TenantCommand {
         private PolicyOptions policy = new PolicyOptions();
 
         @Override
-        Request request(Tenant tenant) {
-            Recovered recovered = tenant.recover(new RecoverOptions(discard, acceptsLoss, freesFirst, policy.fields()));
+        Request request(Tenant tenant) throws IOException {
+            boolean wasSetAside = isListedAsSetAside();
+            Recovered recovered;
+            try {
+                recovered = tenant.recover(new RecoverOptions(discard, acceptsLoss, freesFirst, policy.fields()));
+            } catch (IdgraphException refusal) {
+                // Only the node that ran it knew the outcome.
+                if (!wasSetAside || !String.valueOf(refusal.getMessage()).contains("nothing to recover")) {
+                    throw refusal;
+                }
+                terminal.remark(
+                        "The recovery has ended, but its report was lost. If the old records were kept, tenant list shows them as lost-ID.");
+                return Request.get();
+            }
             if (!discard) {
                 terminal.remark("Recovered up to position " + recovered.logEnd() + ".");
             }
@@ -159,6 +172,15 @@ public final class TenantCommand {
                                 .formatted(recovered.keptAs()));
             }
             return Request.get();
+        }
+
+        private boolean isListedAsSetAside() throws IOException {
+            return connection
+                    .client()
+                    .call(Request.get("v1", "cluster"))
+                    .path("problems")
+                    .valueStream()
+                    .anyMatch(problem -> problem.path("message").asText().contains("tenant " + name + " is set aside"));
         }
     }
 

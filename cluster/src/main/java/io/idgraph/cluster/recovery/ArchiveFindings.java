@@ -8,6 +8,7 @@ import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.restore.Base;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.platform.Loop;
@@ -28,14 +29,16 @@ import org.jspecify.annotations.Nullable;
  * @param damage that of a newer snapshot, or null
  * @param isLast whether nothing shows that the tenant went on after the folder of the best
  * @param source the tenant that it was restored from, if it has no snapshot of its own. Nothing says where they parted
+ * @param level the highest that it was archived at
  */
 record ArchiveFindings(
         @Nullable ArchivedTenant best,
         long highest,
         @Nullable String damage,
         boolean isLast,
-        @Nullable ArchivedTenant source) {
-    static final ArchiveFindings NONE = new ArchiveFindings(null, 0, null, false, null);
+        @Nullable ArchivedTenant source,
+        int level) {
+    static final ArchiveFindings NONE = new ArchiveFindings(null, 0, null, false, null, Levels.FIRST);
 
     static CompletableFuture<ArchiveFindings> gather(
             LeaderContext context, Patience patience, Archives archives, ScratchFile scratch, TenantEntry tenant) {
@@ -72,12 +75,15 @@ record ArchiveFindings(
 
     private record Search(Loop loop, Patience patience, ScratchFile scratch, OwnFolders folders, TenantEntry tenant) {
         CompletableFuture<ArchiveFindings> run(boolean hasGoneBack) {
-            return among(folders.sourcesOf(tenant, hasGoneBack)).thenCompose(found -> {
+            List<Registers.Source> sources = folders.sourcesOf(tenant, hasGoneBack);
+            // A register of the first level has no seeds.
+            int level = sources.stream().anyMatch(source -> source.seed() != null) ? Levels.SECOND : Levels.FIRST;
+            return among(sources).thenCompose(found -> {
                 String damage = found.damage().stream().findFirst().orElse(null);
                 Base base = found.snapshot() != null ? Base.of(found.snapshot()) : birthAmong(found);
                 if (base == null) {
                     return source().thenApply(source ->
-                            new ArchiveFindings(null, found.furthest(), damage, false, source.orElse(null)));
+                            new ArchiveFindings(null, found.furthest(), damage, false, source.orElse(null), level));
                 }
                 // A tenant that is set aside gets no snapshot in the folder that is being written.
                 boolean isLast = folders.doubtAfter(base.cluster()).isEmpty()
@@ -95,7 +101,8 @@ record ArchiveFindings(
                                     Math.max(found.furthest(), best.run().highest()),
                                     damage,
                                     isLast,
-                                    null);
+                                    null,
+                                    level);
                         });
             });
         }

@@ -38,6 +38,9 @@ public final class Recoveries {
     /** By name, since the tenant has another number once it is done. */
     private final Map<String, Job> jobs = new HashMap<>();
 
+    /** Those that have just succeeded, since the answer may be lost. */
+    private final Map<String, Job> succeeded = new HashMap<>();
+
     public Recoveries(LeaderContext context, Archives archives, ScratchFile scratch) {
         this.context = context;
         this.archives = archives;
@@ -79,11 +82,24 @@ public final class Recoveries {
                     Failure.CONFLICT, "the tenant is being recovered with other options; wait for that to end");
         }
         var recovery = new Recovery(context, archives, scratch, tenant, request);
-        var job = new Job(request, recovery, Futures.attempt(recovery::run));
+        Job last = succeeded.get(tenant.name());
+        var job = new Job(
+                request,
+                recovery,
+                Futures.attempt(() -> recovery.run(
+                        last != null && last.request().equals(request)
+                                ? last.outcome().resultNow()
+                                : null)));
         jobs.put(tenant.name(), job);
-        Futures.whenDone(
-                job.outcome(),
-                (_, _) -> context.loop().schedule(OUTCOME_KEPT_MILLIS, () -> jobs.remove(tenant.name(), job)));
+        Futures.whenDone(job.outcome(), (progress, failure) -> {
+            if (failure == null && (last == null || !last.outcome().resultNow().equals(progress))) {
+                succeeded.put(tenant.name(), job);
+            }
+            context.loop().schedule(OUTCOME_KEPT_MILLIS, () -> {
+                jobs.remove(tenant.name(), job);
+                succeeded.remove(tenant.name(), job);
+            });
+        });
         return job;
     }
 

@@ -82,12 +82,18 @@ final class Recovery {
         return new RecoveryProgress(false, reached, end, null);
     }
 
-    CompletableFuture<RecoveryProgress> run() {
+    /** @param earlier the outcome of an equal request just now, of which this may be a repeat */
+    CompletableFuture<RecoveryProgress> run(@Nullable RecoveryProgress earlier) {
         // A home that moves while the shards are asked can be missed, and a sound tenant would pass for a lost one.
         return survey(false)
                 .thenCompose(first -> first.home() == null ? survey(false) : CompletableFuture.completedFuture(first))
-                .thenApply(Remains::requireSetAside)
-                .thenCompose(remains -> request.discards() ? discard(remains) : rebuild(remains))
+                .thenCompose(remains -> {
+                    if (earlier != null && !remains.isSetAside()) {
+                        return CompletableFuture.completedFuture(earlier);
+                    }
+                    remains.requireSetAside();
+                    return request.discards() ? discard(remains) : rebuild(remains);
+                })
                 .whenComplete((_, thrown) -> {
                     archived().close();
                     if (thrown != null && standIn != null) {
@@ -202,6 +208,7 @@ final class Recovery {
                     "the old records can be freed first only if the archive has all of the tenant, up to position "
                             + plan.furthest() + plan.remarks());
         }
+        Editions.requireAt(context.directory().level(), Editions.at(archived().level()));
         return new Prefix.OfArchive(archived, null);
     }
 

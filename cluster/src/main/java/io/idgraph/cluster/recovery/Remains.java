@@ -91,8 +91,12 @@ record Remains(SortedMap<Integer, ShardRemains> shards) {
     }
 
     /** A home does not know when one of its slices is set aside, and one that is lost without trace sets nothing aside. */
+    boolean isSetAside() {
+        return home() == null || shards.values().stream().anyMatch(ShardRemains::isSetAside);
+    }
+
     Remains requireSetAside() {
-        if (home() != null && shards.values().stream().noneMatch(ShardRemains::isSetAside)) {
+        if (!isSetAside()) {
             throw new ServiceException(Failure.CONFLICT, "the tenant is not set aside, so there is nothing to recover");
         }
         return this;

@@ -28,7 +28,7 @@ public interface Censuses {
     /** Every tenant and stand-in that the directory lists. */
     List<TenantEntry> listed();
 
-    /** The version that the directory had in the backup, while the census of a restore is open. The first level does not keep it, and nor does a backup that was not writing to its archive. */
+    /** The version that the directory had in the backup, while the census of a restore is open. At the first level a restart forgets it. A backup that was not writing to its archive has none. */
     OptionalLong restoredVersion();
 
     /** Adds those of the keys that are neither known nor revoked, and sets the quotas of these tenants. */

@@ -3,6 +3,7 @@ package io.idgraph.control.node;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
@@ -58,7 +59,9 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
 
     @Override
     public OptionalLong restoredVersion() {
-        long version = copy.catalog().losses().versionAtLoss();
+        long version = copy.catalog().level() < Levels.SECOND
+                ? copy.versionBeforeRestore
+                : copy.catalog().losses().versionAtLoss();
         return version == 0 ? OptionalLong.empty() : OptionalLong.of(version);
     }
 
