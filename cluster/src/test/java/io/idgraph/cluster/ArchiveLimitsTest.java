@@ -83,6 +83,40 @@ class ArchiveLimitsTest {
     }
 
     @Test
+    void aCheckNoticesThatTheOldestSnapshotsAreMissing() {
+        List<String> oldest = ArchiveScenes.objects(source, "/tenants/");
+        source.snapshotAll();
+        oldest.forEach(source.store()::lose);
+
+        assertThat(ArchiveScenes.verify(source.elsewhere(), RestoreFixture.URL))
+                .singleElement()
+                .asString()
+                .contains("the snapshot before");
+    }
+
+    @Test
+    void aRestoreNoticesThatAShardsOldestObjectsAreMissing() {
+        List<String> oldest = ArchiveScenes.objects(source, "/log/");
+        int home = source.find("shop").home();
+        source.cluster.moveHome(source.tenant("neighbour", 1), home, List.of(home));
+        add(source, "neighbour", "bob");
+        RestoreFixture target = source.elsewhere();
+        oldest.forEach(target.store()::lose);
+
+        assertThat(target.failureOf(RestoreFixture.one("shop", null, 0))).contains("lacks the object before");
+    }
+
+    @Test
+    void archivingGoesOnWhenTheFoldersFirstObjectsAreCold() {
+        List<String> old = source.store().names();
+        source.store().freeze(name -> old.contains(name) && !name.matches(".*/(tenants|log)/.*"));
+        add(source, "shop", "bob");
+        source.archive();
+
+        assertThat(ArchiveScenes.verify(source, null)).isEmpty();
+    }
+
+    @Test
     void aRunningClusterMendsTheLossOfItsNewestObjects() {
         List<String> older = source.store().names();
         add(source, "shop", "bob");

@@ -237,6 +237,9 @@ class BackupScheduleTest extends BackupFixture {
         assertThat(now(null, null).failures()).isEmpty();
         assertThat(verify(null).failures()).isEmpty();
 
+        RestoreFixture heir = new RestoreFixture(cluster).elsewhere();
+        assertThat(heir.restore(ArchiveScenes.ALL).name()).isEqualTo("t");
+
         cluster.put("unborn", 1);
         cluster.world.runFor(7_000);
         assertThat(status().tenants())

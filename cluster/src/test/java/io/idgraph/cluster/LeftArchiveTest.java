@@ -18,6 +18,7 @@ import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteWriter;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,19 @@ class LeftArchiveTest {
         source.store().setUnreachable(true);
         backups(source, service -> service.turnOff(true, TimeLimit.NONE));
         revoke(source, "leaked");
+        source.store().setUnreachable(false);
+        settle(source);
+
+        assertThat(source.elsewhere().failureOf(ALL)).contains("--keep-keys");
+    }
+
+    @Test
+    void soItIsAfterEveryNodeHasRestarted() {
+        source.store().setUnreachable(true);
+        backups(source, service -> service.turnOff(true, TimeLimit.NONE));
+        revoke(source, "leaked");
+        source.cluster.nodeMachines().forEach(Machine::kill);
+        source.cluster.startStopped();
         source.store().setUnreachable(false);
         settle(source);
 

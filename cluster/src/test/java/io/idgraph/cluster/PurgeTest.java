@@ -216,6 +216,30 @@ class PurgeTest extends PurgeFixture {
         assertThat(ada.inArchive()).isEmpty();
     }
 
+    @Test
+    void aLeaderThatSleptUntilThePurgeUploadsNothing() {
+        archiveFor(Duration.ofMinutes(10));
+        TenantEntry shop = tenantWithAda(1);
+        int home = fixture.describe(shop).home();
+        cluster.node(cluster.lastingLeaderOfHome(shop)).replicas().group(home).transferLeadership("n2");
+        cluster.world.runFor(1_000);
+        long erasure = erase(shop, 4);
+        assertThat(cluster.leaderOfHome(shop)).isEqualTo("n2");
+        cluster.world.machine("n2").pause();
+        cluster.world.network().setFilter(message -> !message.to().equals("n2"));
+        for (int hour = 0; hour < 5; hour++) {
+            cluster.world.runFor(hour == 3 ? 320_000 : 30_000);
+            jumpClocks(1);
+        }
+
+        cluster.world.machine("n2").resume();
+        cluster.world.runFor(1_000);
+        cluster.world.network().setFilter(_ -> true);
+
+        within(Duration.ofMinutes(8), () -> fixture.describe(shop).archivePurgedTo() == erasure);
+        assertThat(ada.inArchive()).isEmpty();
+    }
+
     /** The objects that have the values are then dated after the purge. */
     @ParameterizedTest
     @ValueSource(strings = {"/log/", "/tenants/"})

@@ -6,6 +6,7 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
@@ -20,11 +21,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever comes again, and whichever node is away, no file has values that the tenant calls purged. */
 @Tag("long")
@@ -186,7 +187,6 @@ class PurgedToTest extends PurgeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the cluster does not remember its former archives", withExceptions = AssertionError.class)
     void soDoesOneAtAFormerUrl() {
         TenantEntry shop = tenantWithAda(1);
         archiveFor(Duration.ofMinutes(1));
@@ -195,21 +195,50 @@ class PurgedToTest extends PurgeFixture {
         long erasure = eraseAda(shop);
         cluster.world.runFor(Duration.ofMinutes(6).toMillis());
         assertThat(isPurgedEverywhere(shop, erasure)).isFalse();
+        assertThat(view().problems().toString()).contains("purge_waiting", "backup set /next --abandon");
+
+        fixture.store().names().forEach(fixture.store()::lose);
+        cluster.world.await(
+                cluster.node("n0").backups().set("/next", OptionalLong.empty(), true, TimeLimit.NONE), CALL_MILLIS);
+        within(Duration.ofMinutes(4), () -> isPurgedEverywhere(shop, erasure));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its recovery needs log objects that other tenants share",
-            withExceptions = AssertionError.class)
     void aTenantThatIsSetAsideHoldsBackNoOther() {
+        TenantEntry neighbour = fixture.tenant("neighbour", 2);
+        int doomed = grow();
+        List<String> founders = List.of("n0", "n1", "n2");
+
+        cluster.moveHome(neighbour, doomed, List.of(1, 2, doomed));
         archiveFor(Duration.ofMinutes(1));
-        TenantEntry neighbour = fixture.tenant("neighbour", 4);
         writeOthers(neighbour);
-        fixture.snapshotAll();
-        setAside(neighbour);
+        cluster.world.runFor(10_000);
+        long archived = fixture.describe(neighbour).position();
+        within(Duration.ofMinutes(1), () -> {
+            IntFunction<List<String>> nodesOf = shard -> shard == doomed ? NEWCOMERS : founders;
+            var astray = view().shards().stream()
+                    .filter(shard -> !nodesOf.apply(shard.id()).containsAll(shard.replicas()))
+                    .toList();
+            astray.forEach(shard -> cluster.wish(new Change.ReplicasWanted(shard.id(), nodesOf.apply(shard.id()))));
+            return astray.isEmpty();
+        });
+        for (String node : NEWCOMERS) {
+            cluster.world.machine(node).kill();
+            cluster.world.machine(node).drive().wipe();
+        }
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(30_000);
+        acceptLoss(List.of());
+        cluster.world.runFor(30_000);
+        assertThat(view().problems().toString()).contains("tenant_set_aside");
         TenantEntry shop = tenantWithAda(1);
         long erasure = eraseAda(shop);
         within(Duration.ofMinutes(8), () -> isPurgedEverywhere(shop, erasure));
+
+        RestoreFixture target = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
+        target.restore(RestoreRequest.ofOne(ARCHIVE, "neighbour", archived, null, 0));
+        assertThat(target.export(target.restore(RestoreFixture.one("shop", null, 0))))
+                .isEqualTo(fixture.export(shop));
     }
 
     private List<Refusal> refusalsOf(TenantEntry tenant) {

@@ -7,6 +7,7 @@ import static io.idgraph.cluster.api.RestoreRequest.END;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -55,6 +56,23 @@ class SharedArchiveTest {
         RestoreFixture next = heir.elsewhere();
         next.run(RestoreRequest.ofAll(URL));
         assertThat(workingKeys(next)).containsExactly("app", "everywhere");
+    }
+
+    @Test
+    void theyDoSoWhenProductionsFirstFolderIsDeleted() {
+        String first = ArchivePaths.number(folderOf(production));
+        RestoreFixture drill = production.elsewhere();
+        drill.restore(RestoreRequest.ofAll(URL));
+        revoke(drill, "app");
+        shareArchiveWith(drill);
+        ArchiveScenes.backups(production, service -> service.turnOff(TimeLimit.NONE));
+        production.archive();
+        production.cluster.world.runFor(SETTLE_MILLIS);
+        ArchiveScenes.objects(production, first + "/").forEach(production.store()::lose);
+
+        RestoreFixture heir = production.elsewhere();
+        heir.restore(RestoreRequest.ofAll(URL));
+        assertThat(workingKeys(heir)).contains("app");
     }
 
     @Test

@@ -104,6 +104,33 @@ class SnapshotRestoreTest {
     }
 
     @Test
+    void aSnapshotOutlastsAMoveOfItsTenant() {
+        var moving = new RestoreFixture();
+        TenantEntry shop = moving.tenant("shop", 1);
+        moving.cluster.write(
+                "n0",
+                shop,
+                IntStream.range(0, 2_000)
+                        .mapToObj(i -> TestCluster.link(1, "login:" + i, "cookie:" + "c".repeat(200) + i))
+                        .toArray(Event[]::new));
+
+        CompletableFuture<JobProgress> taking = moving.beginLoneSnapshot("n1", shop);
+        moving.cluster.world.runUntil(() -> moving.store().names().size() > 3, 60_000);
+        moving.store().setDelayMillisMax(20_000);
+
+        int home = shop.home() % 4 + 1;
+        moving.cluster.moveHome(shop, home, List.of(home));
+        assertThat(taking).isNotDone();
+
+        String begun = ArchiveScenes.objects(moving, "/tenants/").getFirst().replaceFirst("/[^/]*$", ".");
+        assertThat(moving.cluster.world.await(taking, 600_000).failures()).isEmpty();
+        assertThat(ArchiveScenes.objects(moving, begun)).hasSize(1);
+        RestoreFixture target = moving.elsewhere();
+        assertThat(target.export(target.restore(RestoreFixture.one("shop", null, 0))))
+                .isEqualTo(moving.export(shop));
+    }
+
+    @Test
     void aGiantThatIsLargerThanAnObjectComesBack() {
         source.cluster.call(
                 "n0", service -> service.putTenant("shop", new PolicyChange(5_000, null, null, null, null, 2)));

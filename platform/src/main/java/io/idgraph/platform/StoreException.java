@@ -23,6 +23,8 @@ public final class StoreException extends IOException {
         UNREACHABLE,
         FULL,
         MISSING,
-        DAMAGED
+        DAMAGED,
+        /** The object is there, but in a storage class that cannot be read. */
+        COLD
     }
 }

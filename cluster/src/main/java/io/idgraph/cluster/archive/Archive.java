@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -74,7 +75,8 @@ public final class Archive {
                 .thenCompose(isNew -> confirm(name, isNew))
                 .thenCompose(isNew -> isNew
                         ? CompletableFuture.completedFuture(true)
-                        : store.get(name).thenApply(found -> Arrays.equals(found, object)))
+                        : Mount.orIf(
+                                Kind.COLD, false, store.get(name).thenApply(found -> Arrays.equals(found, object))))
                 .whenComplete((_, thrown) -> faults.wrote(thrown == null ? null : causeOf(thrown))));
     }
 
@@ -88,7 +90,12 @@ public final class Archive {
 
     /** For the objects that only mark something. One that is damaged counts. */
     public CompletableFuture<Boolean> has(String name) {
-        return explained(find(name).thenApply(Optional::isPresent));
+        return explained(Mount.orIf(Kind.COLD, true, find(name).thenApply(Optional::isPresent)));
+    }
+
+    /** Fails unless the folder's claim is there, whatever it holds. */
+    public CompletableFuture<?> checkClaim(long cluster) {
+        return explained(requireClaim(ArchivePaths.logs(cluster)));
     }
 
     /** See {@link ObjectStore#list}. */
@@ -119,10 +126,21 @@ public final class Archive {
     /** Whether it is a directory with nothing of an archive in it, as one that is not mounted is. */
     public CompletableFuture<Boolean> isBare() {
         return store.canBeUnmounted()
-                ? explained(store.list(""))
-                        .thenApply(children ->
-                                ArchivePaths.numbersAmong(children).isEmpty() && !children.contains(ArchivePaths.ERAS))
+                ? explained(store.list("")).thenApply(this::isBare)
                 : CompletableFuture.completedFuture(false);
+    }
+
+    /** Whether no such cluster has a folder here. A bare directory proves nothing. */
+    public CompletableFuture<Boolean> surelyLacks(Predicate<Long> clusters) {
+        return explained(store.list(""))
+                .thenApply(children -> !isBare(children)
+                        && ArchivePaths.numbersAmong(children).stream().noneMatch(clusters));
+    }
+
+    private boolean isBare(List<String> children) {
+        return store.canBeUnmounted()
+                && ArchivePaths.numbersAmong(children).isEmpty()
+                && !children.contains(ArchivePaths.ERAS);
     }
 
     /** Draws an ID that sorts after every other here. Nothing can be written under an ID that was not claimed. */
@@ -187,7 +205,7 @@ public final class Archive {
         }
         return ArchivePaths.isClaim(name)
                 ? CompletableFuture.completedFuture(null)
-                : store.get(ArchivePaths.claim(cluster.getAsLong()));
+                : Mount.orIf(Kind.COLD, new byte[0], store.get(ArchivePaths.claim(cluster.getAsLong())));
     }
 
     private ByteReader open(String name, byte[] object) {
@@ -213,7 +231,7 @@ public final class Archive {
             Failure failure = switch (cause.kind()) {
                 case UNREACHABLE, FULL -> Failure.UNAVAILABLE;
                 case MISSING -> Failure.NOT_FOUND;
-                case DAMAGED -> Failure.CONFLICT;
+                case DAMAGED, COLD -> Failure.CONFLICT;
             };
             throw new ServiceException(failure, Faults.describe(url, cause));
         });

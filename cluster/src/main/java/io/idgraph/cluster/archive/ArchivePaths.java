@@ -16,9 +16,9 @@ import java.util.regex.Pattern;
  * CLUSTER/succeeded                          so did one that was restored from it. A running cluster deletes this
  *     ...-CLUSTER                            the folder of that one in its own archive, if it had one at the restore
  * CLUSTER/damage                             what a check found
- * CLUSTER/extents/OBJECTS-NONCE              how many log objects each shard has written. Each replaces the one before
- * CLUSTER/extents/kept                       there has been one, so there must be one
- * CLUSTER/rivals/CLUSTER                     a later cluster that began while this one was still writing
+ * CLUSTER/extents/OBJECTS-MILLIS-NONCE       each shard's count of log objects, and a bound on pruning. Each replaces the one before
+ * CLUSTER/extents/kept                       there has been one, so there must be one, and its bound holds
+ * CLUSTER/rivals/CLUSTER                     one that began while this one, or a forebear, was still writing
  * CLUSTER/registers/VERSION-COPY             tenants' names, keys and revocations, at a version of the catalog
  * CLUSTER/removals/LINEAGE/POSITION-KIND-NONCE  a tenant's horizons, and the floors that changed up to a position
  *     ...-AFTER-INDEX                        from the second level: since which position, and after how many parts

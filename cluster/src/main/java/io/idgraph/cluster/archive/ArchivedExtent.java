@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
 /**
- * A folder's record of how far its log goes, by which the loss of the newest objects shows. Each record replaces the one
+ * A folder's record of its two ends, by which the loss of its newest or oldest objects shows. Each record replaces the one
  * before, so a loss that takes the newest record too leaves none. Since the second cluster level.
  */
 public record ArchivedExtent(Archive archive, long cluster) {
@@ -20,17 +20,23 @@ public record ArchivedExtent(Archive archive, long cluster) {
     private static final int LISTINGS_MAX = 5;
     private static final String KEPT = "kept";
     private static final Predicate<String> IS_RECORD =
-            Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}").asMatchPredicate();
+            Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16}){2}").asMatchPredicate();
+
+    /** @param unprunedFromMillis no log object has been pruned that is dated later, and no snapshot in favour of one that is */
+    public record Ends(LogExtent log, long unprunedFromMillis) {
+        public static final Ends UNKNOWN = new Ends(LogExtent.UNKNOWN, Long.MAX_VALUE);
+    }
 
     /** Unknown if the folder never had one. It fails if the record is lost or damaged. */
-    public CompletableFuture<LogExtent> fetch() {
+    public CompletableFuture<Ends> fetch() {
         return fetch(LISTINGS_MAX);
     }
 
     /** The objects that it counts must be there already.  */
-    public CompletableFuture<Void> save(LogExtent extent, RandomGenerator random) {
-        String name = folder() + ArchivePaths.number(extent.total()) + "-" + ArchivePaths.number(random.nextLong());
-        return archive.put(name, extent.writeTo(new ByteWriter().u8(FORMAT)));
+    public CompletableFuture<Void> save(Ends ends, RandomGenerator random) {
+        String name = folder() + ArchivePaths.number(ends.log().total()) + "-"
+                + ArchivePaths.number(ends.unprunedFromMillis()) + "-" + ArchivePaths.number(random.nextLong());
+        return archive.put(name, ends.log().writeTo(new ByteWriter().u8(FORMAT)).i64(ends.unprunedFromMillis()));
     }
 
     /** From now on, a folder without a record counts as damaged. */
@@ -38,12 +44,17 @@ public record ArchivedExtent(Archive archive, long cluster) {
         return archive.create(folder() + KEPT, new ByteWriter()).thenAccept(_ -> {});
     }
 
+    /** Voids the bound on pruning, which even a full archive allows. */
+    public CompletableFuture<Void> unmark() {
+        return archive.delete(folder() + KEPT);
+    }
+
     public CompletableFuture<List<String>> names() {
         return archive.list(folder()).thenApply(this::recordsAmong);
     }
 
     /** A running cluster may replace the record during the listing, or after it. */
-    private CompletableFuture<LogExtent> fetch(int listingsLeft) {
+    private CompletableFuture<Ends> fetch(int listingsLeft) {
         return archive.list(folder())
                 .thenCompose(this::newestAmong)
                 .exceptionallyCompose(thrown ->
@@ -52,16 +63,16 @@ public record ArchivedExtent(Archive archive, long cluster) {
                                 : CompletableFuture.failedFuture(thrown));
     }
 
-    private CompletableFuture<LogExtent> newestAmong(List<String> children) {
+    private CompletableFuture<Ends> newestAmong(List<String> children) {
         List<String> records = recordsAmong(children);
         if (records.isEmpty() && children.contains(KEPT)) {
             throw archive.damaged(folder() + " has lost its record");
         }
         return records.isEmpty()
-                ? completedFuture(LogExtent.UNKNOWN)
+                ? completedFuture(Ends.UNKNOWN)
                 : archive.get(records.getLast()).thenApply(in -> {
                     in.requireVersion("the extent of the archived log", FORMAT);
-                    return LogExtent.read(in);
+                    return new Ends(LogExtent.read(in), children.contains(KEPT) ? in.i64() : Long.MAX_VALUE);
                 });
     }
 

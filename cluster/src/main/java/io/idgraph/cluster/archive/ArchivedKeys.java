@@ -19,7 +19,8 @@ public record ArchivedKeys(Loop loop, Archives archives, BackupCatalog catalog) 
                         ? CompletableFuture.completedFuture(null)
                         : catalog.replace(
                                         catalog.setting(),
-                                        new BackupSetting(url, 0, 0),
+                                        new BackupSetting(url, 0, 0)
+                                                .withFormer(catalog.setting().former()),
                                         TimeLimit.NONE,
                                         loop.millis() + COMMIT_MILLIS)
                                 .thenAccept(_ -> {}));

@@ -38,7 +38,7 @@ final class Faults {
                     switch (write.kind()) {
                         case FULL -> new Problem("archive_full", what);
                         case UNREACHABLE -> new Problem("archive_unreachable", what);
-                        case MISSING, DAMAGED ->
+                        case MISSING, DAMAGED, COLD ->
                             new Problem(
                                     "archive_damaged", what + ". Mount it, or run `idgraph backup set` if it is lost");
                     });
@@ -59,6 +59,7 @@ final class Faults {
             case UNREACHABLE -> "is unreachable";
             case FULL -> "is full";
             case MISSING, DAMAGED -> "is damaged";
+            case COLD -> "cannot be read";
         };
         return "the archive " + url + " " + state + ": " + failure.getMessage();
     }

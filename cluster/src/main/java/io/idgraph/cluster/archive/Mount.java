@@ -34,8 +34,8 @@ record Mount(ObjectStore store) {
             return requireAnyClaim(_ -> true, "it has no cluster's folder, as when its directory is not mounted");
         }
         String claim = ArchivePaths.claim(cluster.getAsLong());
-        return find(claim)
-                .thenCompose(found -> found.isPresent()
+        return has(claim)
+                .thenCompose(isThere -> isThere
                         ? completedFuture(null)
                         : requireAnyClaim(
                                 clusters -> clusters.contains(cluster.getAsLong()),
@@ -44,11 +44,17 @@ record Mount(ObjectStore store) {
 
     /** Unchecked. */
     CompletableFuture<Optional<byte[]>> find(String name) {
-        return store.get(name)
-                .thenApply(Optional::of)
-                .exceptionallyCompose(thrown -> Archive.causeOf(thrown).kind() == Kind.MISSING
-                        ? completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(thrown));
+        return orIf(Kind.MISSING, Optional.empty(), store.get(name).thenApply(Optional::of));
+    }
+
+    static <T> CompletableFuture<T> orIf(Kind failure, T instead, CompletableFuture<T> call) {
+        return call.exceptionallyCompose(thrown -> Archive.causeOf(thrown).kind() == failure
+                ? completedFuture(instead)
+                : CompletableFuture.failedFuture(thrown));
+    }
+
+    private CompletableFuture<Boolean> has(String name) {
+        return orIf(Kind.COLD, true, find(name).thenApply(Optional::isPresent));
     }
 
     private CompletableFuture<Void> requireAnyClaim(Predicate<List<Long>> areRight, String lack) {
@@ -62,8 +68,8 @@ record Mount(ObjectStore store) {
 
     CompletableFuture<Void> requireClaimAmong(List<Long> clusters) {
         String claim = ArchivePaths.claim(clusters.getLast());
-        return find(claim).thenCompose(found -> {
-            if (found.isPresent()) {
+        return has(claim).thenCompose(isThere -> {
+            if (isThere) {
                 return completedFuture(null);
             }
             return clusters.size() > 1

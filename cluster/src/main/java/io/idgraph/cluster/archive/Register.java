@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -45,22 +46,29 @@ public record Register(
      * A name, and whose snapshots and log it stands for.
      *
      * @param seed lets its log be replayed without a snapshot
+     * @param isUnborn whether it was only a name, since the call that made it was cut short. Only beside a seed
      */
     public record Tenant(
             String name,
             TenantLineage lineage,
             Quota quota,
-            @Nullable Long seed) {}
+            @Nullable Long seed,
+            boolean isUnborn) {}
 
     public static List<Tenant> namesOf(List<TenantEntry> tenants) {
         return tenants.stream()
-                .map(tenant -> new Tenant(tenant.name(), tenant.lineage(), tenant.quota(), null))
+                .map(tenant -> new Tenant(tenant.name(), tenant.lineage(), tenant.quota(), null, false))
                 .toList();
     }
 
-    public static List<Tenant> namesAndSeedsOf(List<TenantEntry> tenants) {
+    public static List<Tenant> namesAndSeedsOf(List<TenantEntry> tenants, Set<Long> unborn) {
         return tenants.stream()
-                .map(tenant -> new Tenant(tenant.name(), tenant.lineage(), tenant.quota(), tenant.seed()))
+                .map(tenant -> new Tenant(
+                        tenant.name(),
+                        tenant.lineage(),
+                        tenant.quota(),
+                        tenant.seed(),
+                        unborn.contains(tenant.lineage().id())))
                 .toList();
     }
 
@@ -77,7 +85,7 @@ public record Register(
         content.list(tenants, (tenant, out) -> {
             out.string(tenant.name()).add(tenant.lineage()::writeTo).add(tenant.quota()::writeTo);
             if (hasSeeds) {
-                out.optional(tenant.seed(), (seed, item) -> item.i64(seed));
+                out.optional(tenant.seed(), (seed, item) -> item.i64(seed)).bool(tenant.isUnborn());
             }
         });
         content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo).list(deleted, Deletion::writeTo);
@@ -159,7 +167,8 @@ public record Register(
                         item.string(),
                         TenantLineage.read(item),
                         Quota.read(item),
-                        hasSeeds ? item.optional(ByteReader::i64) : null)),
+                        hasSeeds ? item.optional(ByteReader::i64) : null,
+                        hasSeeds && item.bool())),
                 in.list(KeyEntry::read),
                 in.list(KeyHash::read),
                 in.list(Deletion::read));

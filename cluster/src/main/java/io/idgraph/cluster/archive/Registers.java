@@ -36,6 +36,7 @@ public final class Registers {
     private final Map<Long, List<Long>> ranBeside = new HashMap<>();
     private final SortedMap<Long, Register> byCluster = new TreeMap<>();
     private final Set<TenantFolder> folders = new HashSet<>();
+    private final Set<TenantFolder> unborn = new HashSet<>();
     private final Set<Long> closed = new HashSet<>();
     private final Map<Long, List<String>> heirsMarks = new HashMap<>();
     private final SortedSet<Long> withLog = new TreeSet<>();
@@ -176,6 +177,10 @@ public final class Registers {
                 .findFirst();
     }
 
+    public boolean isUnborn(TenantFolder folder) {
+        return unborn.contains(folder);
+    }
+
     /** Whether the cluster's register has the tenant. */
     public boolean lists(TenantFolder folder) {
         return folders.contains(folder);
@@ -314,6 +319,13 @@ public final class Registers {
                         && one.deletion().isOfNamesake(other.name(), other.lineage()));
     }
 
+    /** The earlier folders that do not count for this one. */
+    public List<Long> drillsBefore(long cluster) {
+        return byCluster.headMap(cluster).keySet().stream()
+                .filter(countsFor(cluster).negate()::test)
+                .toList();
+    }
+
     private LongPredicate countsFor(long cluster) {
         Set<Long> drills = ranBeside.values().stream()
                 .filter(rivals -> !rivals.contains(cluster))
@@ -367,7 +379,11 @@ public final class Registers {
         Map<Long, Long> firstClusters = new HashMap<>();
         byCluster.forEach((cluster, register) -> {
             for (Register.Tenant tenant : register.tenants()) {
-                folders.add(new TenantFolder(cluster, tenant.lineage().id()));
+                var folder = new TenantFolder(cluster, tenant.lineage().id());
+                folders.add(folder);
+                if (tenant.isUnborn()) {
+                    unborn.add(folder);
+                }
                 listed.computeIfAbsent(tenant.lineage().root(), _ -> new ArrayList<>())
                         .add(new Listed(cluster, tenant.name(), tenant.lineage()));
             }

@@ -10,7 +10,6 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.backup.BackupMessages.CheckArchive;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
-import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -75,13 +74,7 @@ final class ArchiveSetup {
     CompletableFuture<Void> turnOff(boolean abandons, TimeLimit call, long deadline) {
         return context.directory()
                 .refresh(deadline)
-                .thenCompose(_ -> {
-                    BackupSetting old = context.catalog().setting();
-                    boolean remains = !abandons
-                            && !old.equals(BackupSetting.NONE)
-                            && context.directory().level() >= Levels.SECOND;
-                    return change(old, remains ? BackupSetting.LEFT : BackupSetting.NONE, abandons, call, deadline);
-                })
+                .thenCompose(_ -> change(context.catalog().setting(), BackupSetting.NONE, abandons, call, deadline))
                 .thenCompose(isOff -> isOff ? completedFuture(null) : turnOff(abandons, call, deadline));
     }
 
@@ -92,9 +85,9 @@ final class ArchiveSetup {
                 .thenCompose(needsCensus -> new Leaving(context, old, next)
                         .with(
                                 abandons,
-                                () -> needsCensus
-                                        ? catalog.replaceWithCensus(old, next, call, deadline)
-                                        : catalog.replace(old, next, call, deadline)));
+                                setting -> needsCensus
+                                        ? catalog.replaceWithCensus(old, setting, call, deadline)
+                                        : catalog.replace(old, setting, call, deadline)));
     }
 
     /** Whether the archive knows a cluster that has gone back, and is not the one that its census has read. */

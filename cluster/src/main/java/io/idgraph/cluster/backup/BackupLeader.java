@@ -31,6 +31,7 @@ final class BackupLeader {
     private final BackupContext context;
     private final Replicas replicas;
     private final Jobs jobs;
+    private final FormerArchives formerArchives;
     private @Nullable Duty duty;
     private boolean isRefreshing;
 
@@ -38,6 +39,7 @@ final class BackupLeader {
         this.context = context;
         this.replicas = replicas;
         jobs = new Jobs(context.loop());
+        formerArchives = new FormerArchives(context);
     }
 
     void start(Calls calls) {
@@ -58,6 +60,9 @@ final class BackupLeader {
     }
 
     private void tick() {
+        if (isLeading()) {
+            formerArchives.tick();
+        }
         endStaleDuty();
         if (duty != null) {
             duty.tick();
@@ -114,7 +119,7 @@ final class BackupLeader {
     private CompletableFuture<BackupStatus> status() {
         return duty != null
                 ? duty.status()
-                : completedFuture(new BackupStatus(context.catalog().setting().asShown(), false, List.of()));
+                : completedFuture(new BackupStatus(context.catalog().setting(), false, List.of()));
     }
 
     private CompletableFuture<JobProgress> snapshot(String id, @Nullable String url, @Nullable String name) {

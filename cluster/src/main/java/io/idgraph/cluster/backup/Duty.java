@@ -14,12 +14,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One control leader's care of one archive. Its successor needs nothing from it, and starts by listing the archive. */
 final class Duty {
     private static final long SURVEY_MILLIS = 5_000;
     private static final long PATIENCE_MILLIS = 30_000;
+    private static final long LISTING_MILLIS = 2_000;
+    private static final long POLL_MILLIS = 50;
 
     /** A round looks at every tenant, so rounds are fewer in a large cluster. */
     private static final int TENANTS_PER_MILLI_OF_REST = 4;
@@ -59,10 +62,16 @@ final class Duty {
         long now = context.loop().millis();
         if (now >= surveyAt) {
             surveyAt = now + SURVEY_MILLIS;
+
             Futures.detach(survey.refresh().thenRun(() -> {
                 bars.update(survey);
+                schedule.update(survey);
+                register.noteUnborn(schedule.tenants().stream()
+                        .filter(TenantBackup::isUnborn)
+                        .map(backup -> backup.tenant().lineage().id())
+                        .collect(Collectors.toSet()));
                 eras.update(survey.highestPosition());
-                extents.update(survey.extent());
+                extents.update(survey.extent(), retention());
             }));
         }
         if (now >= roundAt) {
@@ -109,16 +118,20 @@ final class Duty {
 
     /** As the homes say now. */
     CompletableFuture<BackupStatus> status() {
-        return survey.refresh().thenApply(_ -> {
-            schedule.update(survey);
-            return new BackupStatus(
-                    context.catalog().setting(),
-                    register.isCurrent(),
-                    schedule.tenants().stream()
-                            .map(tenant -> tenant.status(bars))
-                            .sorted(Comparator.comparing(BackupStatus.Tenant::name))
-                            .toList());
-        });
+        long deadline = context.loop().millis() + LISTING_MILLIS;
+        return survey.refresh()
+                .thenRun(() -> schedule.update(survey))
+                .thenCompose(_ -> awaitListings(deadline))
+                .thenApply(_ -> {
+                    schedule.update(survey);
+                    return new BackupStatus(
+                            context.catalog().setting(),
+                            register.isCurrent(),
+                            schedule.tenants().stream()
+                                    .map(tenant -> tenant.status(bars))
+                                    .sorted(Comparator.comparing(BackupStatus.Tenant::name))
+                                    .toList());
+                });
     }
 
     /** Gives what is wrong with a tenant's removals, and mends it. */
@@ -139,14 +152,23 @@ final class Duty {
     }
 
     List<Problem> problems() {
-        return Stream.concat(schedule.problems().stream(), findings.problems().stream())
+        return Stream.of(schedule.problems(), findings.problems(), pruner.problems())
+                .flatMap(List::stream)
                 .toList();
+    }
+
+    private CompletableFuture<Void> awaitListings(long deadline) {
+        return context.loop().millis() >= deadline
+                        || schedule.tenants().stream().noneMatch(TenantBackup::awaitsListing)
+                ? CompletableFuture.completedFuture(null)
+                : Futures.sleep(context.loop(), POLL_MILLIS).thenCompose(_ -> awaitListings(deadline));
     }
 
     /** A minority of wrong clocks must not expire anything. */
     private Retention retention() {
         long keepMillis = context.catalog().setting().keepMillis();
         OptionalLong sure = context.directory().sureMillis();
-        return new Retention(sure.orElseGet(context.directory()::lateMillis), keepMillis, sure.isPresent());
+        boolean mayExpire = sure.isPresent() && extents.allowsPruningBefore(sure.getAsLong() - keepMillis);
+        return new Retention(sure.orElseGet(context.directory()::lateMillis), keepMillis, mayExpire);
     }
 }

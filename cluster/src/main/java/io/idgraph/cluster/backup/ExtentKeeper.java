@@ -4,21 +4,27 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedExtent;
+import io.idgraph.cluster.archive.ArchivedExtent.Ends;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Futures;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Keeps the {@link ArchivedExtent} up with the surveys. What fails waits for the next one. */
+/** Keeps the {@link ArchivedExtent} up with the surveys, and ahead of pruning. What fails waits for the next survey. */
 final class ExtentKeeper {
     private static final long CHECK_MILLIS = 60_000;
+
+    private static final long LEAD_MILLIS = Duration.ofHours(1).toMillis();
 
     private final BackupContext context;
     private final ArchivedExtent record;
 
     private long savedTotal;
+    private long savedBound;
+    private boolean isUnmarked;
     private long checkAt = Long.MIN_VALUE;
     private boolean isMarked;
     private boolean isBusy;
@@ -28,40 +34,64 @@ final class ExtentKeeper {
         record = new ArchivedExtent(destination.archive(), destination.cluster());
     }
 
+    /** Pruning may be what makes room for the record, so it also goes on once the bound is void. */
+    boolean allowsPruningBefore(long millis) {
+        return millis <= savedBound || isUnmarked || context.directory().level() < Levels.SECOND;
+    }
+
     void checkSoon() {
         checkAt = Long.MIN_VALUE;
     }
 
-    void update(LogExtent surveyed) {
-        boolean isDue = surveyed.total() != savedTotal || context.loop().millis() >= checkAt;
+    void update(LogExtent surveyed, Retention retention) {
+        long bound = (Math.max(0, retention.nowMillis() - retention.keepMillis()) / LEAD_MILLIS + 2) * LEAD_MILLIS;
+        boolean isDue = surveyed.total() != savedTotal
+                || bound != savedBound
+                || context.loop().millis() >= checkAt;
         if (isBusy || !isDue || context.directory().level() < Levels.SECOND) {
             return;
         }
         isBusy = true;
-        CompletableFuture<LogExtent> saved = record.fetch();
+        CompletableFuture<Ends> saved = record.fetch();
+        CompletableFuture<Void> saving = Archive.flawIn(saved).thenCompose(flaw -> {
+            Ends known = flaw.isEmpty() ? saved.join() : Ends.UNKNOWN;
+            // A folder with a log and no bound may have been pruned by any retention time.
+            long before = known.unprunedFromMillis() == Ends.UNKNOWN.unprunedFromMillis()
+                    ? (surveyed.total() == 0 ? 0 : retention.nowMillis())
+                    : known.unprunedFromMillis();
+            var next = new Ends(known.log().raisedTo(surveyed), Math.max(before, bound));
+            return isMarked && next.equals(known) ? completedFuture(null) : replaceWith(next);
+        });
         Futures.whenDone(
-                Archive.flawIn(saved).thenCompose(flaw -> {
-                    LogExtent known = flaw.isEmpty() ? saved.join() : LogExtent.UNKNOWN;
-                    LogExtent next = known.raisedTo(surveyed);
-                    return isMarked && flaw.isEmpty() && next.total() == known.total()
-                            ? completedFuture(null)
-                            : replaceWith(next);
-                }),
+                saving.exceptionallyCompose(
+                        thrown -> giveWayToPruning(retention).thenCompose(_ -> CompletableFuture.failedFuture(thrown))),
                 (_, failure) -> {
                     isBusy = false;
+
                     if (failure == null) {
                         savedTotal = surveyed.total();
+                        savedBound = bound;
                         checkAt = context.loop().millis() + CHECK_MILLIS;
                     }
                 });
     }
 
+    private CompletableFuture<Void> giveWayToPruning(Retention retention) {
+        if (retention.nowMillis() - retention.keepMillis() <= savedBound) {
+            return completedFuture(null);
+        }
+        isMarked = false;
+        return record.unmark().thenRun(() -> isUnmarked = true);
+    }
+
     /** It deletes only what it saw before it wrote, so two leaders never delete each other's. */
-    private CompletableFuture<Void> replaceWith(LogExtent next) {
+    private CompletableFuture<Void> replaceWith(Ends next) {
         return record.names()
                 .thenCompose(older -> record.save(next, context.loop().random())
+                        .thenRun(() -> isUnmarked = false)
                         .thenCompose(_ -> isMarked ? completedFuture(null) : record.markAsKept())
                         .thenRun(() -> isMarked = true)
-                        .thenCompose(_ -> Sweep.over(older, record.archive()::delete)));
+                        .thenCompose(_ -> Sweep.over(older, record.archive()::delete)
+                                .exceptionally(Futures.fallingBackTo(() -> null))));
     }
 }

@@ -14,12 +14,13 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Tells an archive that the cluster goes on without it, so that no restore trusts it to know of all revocations. */
 record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
@@ -34,7 +35,7 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
      * @param abandons whether the operator accepts an unmarked folder
      * @param change gives whether it was made
      */
-    CompletableFuture<Boolean> with(boolean abandons, Supplier<CompletableFuture<Boolean>> change) {
+    CompletableFuture<Boolean> with(boolean abandons, Function<BackupSetting, CompletableFuture<Boolean>> change) {
         CompletableFuture<String> obstacle = mark().handle((_, thrown) ->
                 thrown == null ? "" : String.valueOf(ServiceException.of(thrown).getMessage()));
         return Waits.until(context.loop(), context.loop().millis() + WAIT_MILLIS, obstacle)
@@ -46,7 +47,7 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
                             && !old.url().equals(next.url())) {
                         throw refusal(why);
                     }
-                    return change.get()
+                    return change.apply(remembering(abandons, !why.isEmpty()))
                             .whenComplete((_, _) -> {
                                 if (!why.isEmpty()) {
                                     markLater();
@@ -58,12 +59,23 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
                 });
     }
 
+    /** A call that abandons, and has no present archive to leave, means the former ones. */
+    private BackupSetting remembering(boolean abandons, boolean awaitsMark) {
+        List<BackupSetting.Former> former = new ArrayList<>(old.former());
+        if (old.hasArchive() && !old.url().equals(next.url())) {
+            former.add(new BackupSetting.Former(old.url(), old.cluster(), awaitsMark, !abandons));
+        } else if (abandons && old.url().equals(next.url()) && old.cluster() == next.cluster()) {
+            former.replaceAll(one -> new BackupSetting.Former(one.url(), one.cluster(), one.awaitsMark(), false));
+        }
+        return context.directory().level() < Levels.SECOND ? next : next.withFormer(former);
+    }
+
     private ServiceException refusal(String why) {
         return new ServiceException(
                 Failure.CONFLICT,
                 why
                         + ". So it cannot be marked as left, and a restore from it would bring back keys that you revoke later."
-                        + " Repair it, or add --abandon if it is lost. Should it then return, put an empty file at "
+                        + " Repair it, or add --abandon if it is lost.  Should it return out of this cluster's reach, put an empty file at "
                         + ArchivePaths.closed(old.cluster()) + " there");
     }
 
@@ -87,7 +99,7 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
         });
     }
 
-    private CompletableFuture<Void> mark() {
+    CompletableFuture<Void> mark() {
         if (old.writes()) {
             return old.cluster() == next.cluster() ? completedFuture(null) : put(ArchivePaths.closed(old.cluster()));
         }

@@ -7,10 +7,15 @@ import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotListing;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.logarchive.LogObjectName;
+import io.idgraph.cluster.logarchive.Thinning;
+import io.idgraph.control.api.BackupSetting;
+import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -27,7 +32,9 @@ final class LogPruner {
     private long nextAt = Long.MIN_VALUE;
     private long newsAt = Long.MIN_VALUE;
     private long prunedFor;
+    private long deletedFor;
     private int deletionsPruned;
+    private boolean isAwaited;
 
     LogPruner(BackupContext context, Destination destination, SnapshotSchedule schedule) {
         this.context = context;
@@ -37,48 +44,84 @@ final class LogPruner {
     }
 
     void tick(Retention retention, LogSurvey survey) {
-        if (context.loop().millis() < nextAt || !retention.isAgreed()) {
+        if (context.loop().millis() < nextAt || !retention.mayExpire()) {
             return;
         }
-        long neededFrom = Math.min(retention.nowMillis(), survey.begunMillis()) - retention.keepMillis();
+        long windowFrom = Math.min(retention.nowMillis(), survey.begunMillis()) - retention.keepMillis();
+        long neededFrom = windowFrom;
+        // Tenants that have missed their snapshots, as when they are set aside, keep only their own records.
+        Map<Long, Long> laggards = new HashMap<>();
         for (TenantBackup tenant : schedule.tenants()) {
             SnapshotListing listing = tenant.listing();
             if (listing == null) {
                 return;
             }
             LogSurvey.Home home = survey.homeOf(tenant.tenant().id());
+            long ownFrom = windowFrom;
             for (SavedSnapshot snapshot : listing.saved()) {
                 // One that nothing has followed needs no log, and has no value that has been erased.
                 if (home == null || home.position() != snapshot.position()) {
-                    neededFrom = Math.min(neededFrom, snapshot.id().begunMillis());
+                    ownFrom = Math.min(ownFrom, snapshot.id().begunMillis());
                 }
+            }
+            if (ownFrom < windowFrom - retention.periodMillis() - retention.marginMillis()) {
+                laggards.put(tenant.tenant().lineage().id(), ownFrom);
+            } else {
+                neededFrom = Math.min(neededFrom, ownFrom);
             }
         }
         int deletions = context.directory().deletions().all().size();
         var news = new PruningNews(context, archive, cluster, PruningNews.awaiting(schedule, survey));
+        isAwaited = !news.tenants().isEmpty();
         // A pass lists every object, so it waits until enough can go, or a purge has waited as long.
         if (neededFrom >= prunedFor + retention.marginMillis() / 2
+                || earliest(neededFrom, laggards) >= deletedFor + retention.marginMillis() / 2
                 || deletions != deletionsPruned
                 || (!news.tenants().isEmpty() && context.loop().millis() >= newsAt + retention.marginMillis() / 2)) {
-            prune(neededFrom, deletions, retention, news);
+            prune(neededFrom, laggards, deletions, retention, news);
         }
     }
 
-    private void prune(long neededFrom, int deletions, Retention retention, PruningNews news) {
+    private static long earliest(long neededFrom, Map<Long, Long> laggards) {
+        return laggards.values().stream().reduce(neededFrom, Math::min);
+    }
+
+    List<Problem> problems() {
+        BackupSetting setting = context.catalog().setting();
+        return setting.holdingPurges().stream()
+                .filter(_ -> isAwaited)
+                .map(url -> new Problem(
+                        "purge_waiting",
+                        "erased values may still be in the former archive " + url
+                                + ". Delete it, and run: idgraph backup set " + setting.url() + " --abandon"))
+                .toList();
+    }
+
+    /** @param laggards by lineage, from when each needs its own log */
+    private void prune(
+            long neededFrom, Map<Long, Long> laggards, int deletions, Retention retention, PruningNews news) {
         newsAt = context.loop().millis();
         nextAt = Long.MAX_VALUE;
         long before = neededFrom - retention.marginMillis();
+        long unneededBefore = earliest(neededFrom, laggards) - retention.marginMillis();
+        var thinning = new Thinning(archive, laggards.keySet());
         var datesLeft = new LongSummaryStatistics();
         CompletableFuture<Void> pass = context.requireInForce(cluster, retention)
+                .thenCompose(_ -> pruneGone(retention))
                 .thenCompose(_ -> LogObjectName.shards(archive, cluster))
                 .thenCompose(shards -> Sweep.over(
-                        shards, SHARDS_AT_ONCE, shard -> pruneLog(shard, before, retention.nowMillis(), datesLeft)))
-                .thenCompose(_ -> pruneGone(retention))
-                .thenCompose(_ -> news.send(before, datesLeft));
+                        shards,
+                        SHARDS_AT_ONCE,
+                        shard -> laggards.isEmpty()
+                                ? pruneLog(shard, before, retention.nowMillis(), datesLeft)
+                                : pruneLog(shard, unneededBefore, retention.nowMillis(), _ -> {})
+                                        .thenCompose(_ -> thinLog(shard, before, thinning, datesLeft))))
+                .thenCompose(_ -> news.send(before, datesLeft, laggards.keySet()));
         Futures.whenDone(pass, (_, failure) -> {
             nextAt = context.loop().millis() + (failure == null ? REST_MILLIS : RETRY_MILLIS);
             if (failure == null) {
                 prunedFor = neededFrom;
+                deletedFor = earliest(neededFrom, laggards);
                 deletionsPruned = deletions;
             }
         });
@@ -90,16 +133,37 @@ final class LogPruner {
      */
     private CompletableFuture<Void> pruneLog(int shard, long beforeMillis, long nowMillis, LongConsumer datesLeft) {
         return LogObjectName.list(archive, cluster, shard).thenCompose(names -> {
-            List<LogObjectName> inOrder = names.stream()
-                    .sorted(Comparator.comparingLong(LogObjectName::sequence))
-                    .toList();
-            List<LogObjectName> old = inOrder.stream()
-                    .takeWhile(name -> name.millis() < beforeMillis)
-                    .toList();
-            inOrder.stream().skip(old.size()).mapToLong(LogObjectName::millis).forEach(datesLeft);
+            List<LogObjectName> inOrder = inOrder(names);
+            List<LogObjectName> old = expiredAmong(inOrder, beforeMillis, datesLeft);
             return keepLastNumber(inOrder, old.size(), nowMillis)
                     .thenCompose(_ -> Sweep.over(old, 1, name -> archive.delete(name.text())));
         });
+    }
+
+    private CompletableFuture<Void> thinLog(int shard, long beforeMillis, Thinning thinning, LongConsumer datesLeft) {
+        return LogObjectName.list(archive, cluster, shard)
+                .thenCompose(names -> Sweep.over(
+                        expiredAmong(inOrder(names), beforeMillis, datesLeft),
+                        1,
+                        name -> thinning.apply(name).thenAccept(isThin -> {
+                            if (!isThin) {
+                                datesLeft.accept(name.millis());
+                            }
+                        })));
+    }
+
+    private static List<LogObjectName> inOrder(List<LogObjectName> names) {
+        return names.stream()
+                .sorted(Comparator.comparingLong(LogObjectName::sequence))
+                .toList();
+    }
+
+    private static List<LogObjectName> expiredAmong(
+            List<LogObjectName> inOrder, long beforeMillis, LongConsumer datesLeft) {
+        List<LogObjectName> expired =
+                inOrder.stream().takeWhile(name -> name.millis() < beforeMillis).toList();
+        inOrder.stream().skip(expired.size()).mapToLong(LogObjectName::millis).forEach(datesLeft);
+        return expired;
     }
 
     /** It stays as long as the next object, whose loss would otherwise pass for pruning. A full archive must do without. */

@@ -55,12 +55,18 @@ record PruningNews(BackupContext context, Archive archive, long cluster, List<Aw
         return found;
     }
 
-    CompletableFuture<Void> send(long beforeMillis, LongSummaryStatistics logDates) {
+    /** @param laggards the lineages whose older records have stayed */
+    CompletableFuture<Void> send(long beforeMillis, LongSummaryStatistics logDates, Set<Long> laggards) {
+        if (!context.catalog().setting().holdingPurges().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
         List<ArchivePruned.Tenant> news = new ArrayList<>();
         return tenantsInOtherFolders()
                 .thenCompose(except -> Sweep.over(
                         tenants.stream()
-                                .filter(one -> !except.contains(one.tenant().id()))
+                                .filter(one -> !except.contains(one.tenant().id())
+                                        && !laggards.contains(
+                                                one.tenant().lineage().id()))
                                 .toList(),
                         one -> archive.snapshots(cluster, one.tenant().lineage().id())
                                 .thenAccept(snapshots -> news.add(one.news(beforeMillis, logDates, snapshots)))))

@@ -4,6 +4,7 @@ import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.Register;
+import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Levels;
@@ -32,6 +33,8 @@ final class RegisterKeeper {
     private final List<Waiter> waiters = new ArrayList<>();
     private List<String> copies = List.of();
     private long writtenVersion;
+    private Set<Long> unborn = Set.of();
+    private Set<Long> savedUnborn = Set.of();
 
     /** Goes on rising while the catalog's changes leave the register as it is. */
     private long savedVersion = -1;
@@ -39,6 +42,7 @@ final class RegisterKeeper {
     private @Nullable String lastFailure;
     private boolean isBusy;
     private boolean isDeleting;
+    private boolean hasInherited;
     private long saveAt = Long.MIN_VALUE;
     private long checkAt;
 
@@ -77,9 +81,14 @@ final class RegisterKeeper {
         return waiter.isSaved();
     }
 
+    /** @param lineages of the tenants that are only names */
+    void noteUnborn(Set<Long> lineages) {
+        unborn = lineages;
+    }
+
     void tick() {
         long now = context.loop().millis();
-        boolean isCurrent = isCurrent();
+        boolean isCurrent = isCurrent() && unborn.equals(savedUnborn);
         if (!isBusy && !isCurrent && now >= saveAt) {
             save();
         } else if (!isBusy && isCurrent && now >= checkAt) {
@@ -106,11 +115,12 @@ final class RegisterKeeper {
         var register = new Register(
                 false,
                 context.directory().level() >= Levels.SECOND
-                        ? Register.namesAndSeedsOf(catalog.tenants())
+                        ? Register.namesAndSeedsOf(catalog.tenants(), unborn)
                         : Register.namesOf(catalog.tenants()),
                 catalog.keys(),
                 catalog.revoked(),
                 List.copyOf(context.directory().deletions().all()));
+        Set<Long> unbornNow = unborn;
         int records = register.tenants().size()
                 + register.keys().size()
                 + register.revoked().size();
@@ -124,6 +134,7 @@ final class RegisterKeeper {
             lastFailure = failure == null ? null : failure.getMessage();
             if (failure == null) {
                 copies = saved;
+                savedUnborn = unbornNow;
                 writtenVersion = version;
                 savedVersion = version;
                 deleteOlder();
@@ -136,8 +147,10 @@ final class RegisterKeeper {
     private void check() {
         isBusy = true;
         checkAt = context.loop().millis() + CHECK_MILLIS;
-        CompletableFuture<Void> checking =
-                Sweep.over(copies, archive::get).thenCompose(_ -> noteRivals()).thenCompose(_ -> strayMarks.clear());
+        CompletableFuture<Void> checking = Sweep.over(copies, archive::get)
+                .thenCompose(_ -> noteRivals())
+                .thenCompose(_ -> strayMarks.clear())
+                .thenCompose(_ -> inheritRivals());
         deleteOlder();
         Futures.whenDone(checking, (_, failure) -> {
             isBusy = false;
@@ -169,6 +182,17 @@ final class RegisterKeeper {
                                 .filter(other -> other > cluster && !rivals.contains(other))
                                 .toList(),
                         this::noteRival));
+    }
+
+    /** The folder that noted a drill may be deleted before the drill's. Never fails. */
+    private CompletableFuture<Void> inheritRivals() {
+        if (hasInherited || context.directory().level() < Levels.SECOND) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return Registers.read(archive)
+                .thenCompose(registers -> Sweep.over(registers.drillsBefore(cluster), this::noteRival))
+                .thenRun(() -> hasInherited = true)
+                .exceptionally(Futures.fallingBackTo(() -> null));
     }
 
     /** If the cluster has left this folder, the later one may be its own. */

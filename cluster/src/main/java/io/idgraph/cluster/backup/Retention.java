@@ -8,9 +8,9 @@ import java.util.List;
 /**
  * When a tenant needs a new snapshot, and which of its snapshots no restore needs.
  *
- * @param isAgreed whether the cluster's clocks agree on the time. Otherwise nothing expires
+ * @param mayExpire false while the clocks disagree, or the archive's record of its extent is behind
  */
-record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
+record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
     static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
     /** Ten minutes of replay, at less than half the rate measured. */
@@ -30,13 +30,18 @@ record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
         return newest.id().release() != SnapshotId.RELEASE
                 || age > DAY_MILLIS
                 || events > EVENTS_BETWEEN_SNAPSHOTS_MAX
-                || (events > 0 && (age > Math.max(keepMillis, PERIOD_MILLIS_MIN) || age < -AHEAD_MILLIS_MAX));
+                || (events > 0 && (age > periodMillis() || age < -AHEAD_MILLIS_MAX));
+    }
+
+    /** Between the snapshots of a tenant that changes. */
+    long periodMillis() {
+        return Math.clamp(keepMillis, PERIOD_MILLIS_MIN, DAY_MILLIS);
     }
 
     /** How many of these, oldest first, can go. The last from before the window stays, since a restore to its start needs it. */
     int expiredAmong(List<SavedSnapshot> saved) {
         int base = 0;
-        while (isAgreed && base + 1 < saved.size() && ageOf(saved.get(base + 1).id()) > keepMillis) {
+        while (mayExpire && base + 1 < saved.size() && ageOf(saved.get(base + 1).id()) > keepMillis) {
             base++;
         }
         return base;
@@ -44,12 +49,12 @@ record Retention(long nowMillis, long keepMillis, boolean isAgreed) {
 
     /** For parts without a manifest, which an earlier control leader may still be finishing. */
     boolean isAbandoned(SnapshotId unfinished) {
-        return isAgreed && ageOf(unfinished) > DAY_MILLIS;
+        return mayExpire && ageOf(unfinished) > DAY_MILLIS;
     }
 
     /** For a tenant that the cluster no longer has, and that may have lived on for a day after the snapshot. */
     boolean hasOutlived(SnapshotId snapshot) {
-        return isAgreed && ageOf(snapshot) > keepMillis + DAY_MILLIS;
+        return mayExpire && ageOf(snapshot) > keepMillis + DAY_MILLIS;
     }
 
     /** How much older than a snapshot the log objects must be that go, in case a clock dated them too early. */

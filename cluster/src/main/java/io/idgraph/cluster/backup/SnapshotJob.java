@@ -59,7 +59,7 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
     private CompletableFuture<SavedSnapshot> takeLone(TenantEntry tenant, Archive archive, long cluster) {
         var id = context.newSnapshotId(cluster, tenant);
         return context.taker()
-                .take(tenant, archive.url(), id, LogExtent.UNKNOWN)
+                .take(tenant, archive.url(), id, LogExtent.UNKNOWN, false)
                 .thenApply(SnapshotManifest::saved);
     }
 

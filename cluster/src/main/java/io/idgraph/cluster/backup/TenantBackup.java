@@ -8,6 +8,7 @@ import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.SnapshotListing;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -107,6 +108,10 @@ final class TenantBackup {
         return listing;
     }
 
+    boolean awaitsListing() {
+        return listing == null && upkeep.failure == null;
+    }
+
     /** The snapshots that may yet appear in the folder. */
     List<SnapshotId> unsettled() {
         return Stream.concat(underWay.stream(), failedAt.keySet().stream()).toList();
@@ -157,10 +162,12 @@ final class TenantBackup {
             return list().thenCompose(_ -> take());
         }
         var id = context.newSnapshotId(cluster, tenant);
+        boolean followsAnother =
+                !listing.saved().isEmpty() && context.directory().level() >= Levels.SECOND;
         boolean wasNeeded = needsNewStart;
         needsNewStart = false;
         underWay.add(id);
-        return Futures.attempt(() -> context.taker().take(tenant, archive.url(), id, logExtent))
+        return Futures.attempt(() -> context.taker().take(tenant, archive.url(), id, logExtent, followsAnother))
                 .handle((manifest, thrown) -> {
                     underWay.remove(id);
                     isUnborn = thrown != null
@@ -202,7 +209,9 @@ final class TenantBackup {
                 bars.archivedTo(tenant.lineage().id(), home),
                 saved.isEmpty() ? null : saved.getFirst(),
                 newest,
-                snapshots.failure != null ? snapshots.failure : upkeep.failure);
+                awaitsListing()
+                        ? "its snapshots have yet to be listed; ask again"
+                        : snapshots.failure != null ? snapshots.failure : upkeep.failure);
     }
 
     private boolean needsRescue(SnapshotListing found) {

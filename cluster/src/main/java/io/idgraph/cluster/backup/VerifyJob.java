@@ -6,6 +6,7 @@ import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedBars;
+import io.idgraph.cluster.archive.ArchivedExtent;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Carries out {@code backup verify}: reads all that restores could need, and follows each log as a restore would. */
 final class VerifyJob {
@@ -43,7 +45,10 @@ final class VerifyJob {
     /** By name, how far the running cluster believes the archive to go. Nothing else shows that a log's end is missing. */
     private final Map<String, Long> promised = new HashMap<>();
 
-    private LongPredicate isUnborn = _ -> false;
+    private Predicate<Register.Tenant> isUnborn = Register.Tenant::isUnborn;
+    /** The snapshots of a tenant that is deleted meanwhile go at once. */
+    private LongPredicate isDeleted = _ -> false;
+
     private Function<ArchivedBars, CompletableFuture<List<String>>> checkBars = folder -> folder.flawsAfter(0);
 
     VerifyJob(BackupContext context, Archive archive, Job job) {
@@ -54,7 +59,8 @@ final class VerifyJob {
 
     /** A restore reads the registers of the archive's other clusters too. */
     CompletableFuture<Void> ofOwn(Duty duty) {
-        isUnborn = duty::isUnborn;
+        isUnborn = tenant -> duty.isUnborn(tenant.lineage().id());
+        isDeleted = lineage -> context.directory().deletions().coversLineage(lineage);
         checkBars = duty::checkBars;
         return duty.awaitRegister(context.loop().millis() + REGISTER_MILLIS)
                 .thenCompose(_ -> duty.status())
@@ -91,7 +97,13 @@ final class VerifyJob {
 
     private void harmed(Register.Tenant tenant, String flaw) {
         harmed.add(tenant.lineage().id());
-        found(tenant.name() + ": " + flaw);
+        found(tenant, flaw);
+    }
+
+    private void found(Register.Tenant tenant, String flaw) {
+        if (!isDeleted.test(tenant.lineage().id())) {
+            found(tenant.name() + ": " + flaw);
+        }
     }
 
     private final class OneCluster {
@@ -102,18 +114,21 @@ final class VerifyJob {
         private final Map<Register.Tenant, ArchivedLog.Start> starts = new LinkedHashMap<>();
 
         private long oldestSnapshotMillis = Long.MAX_VALUE;
+        private long unprunedFromMillis = Long.MAX_VALUE;
 
         OneCluster(long cluster) {
             this.cluster = cluster;
         }
 
         CompletableFuture<Void> check() {
-            return noting(archive.get(ArchivePaths.claim(cluster)))
+            return noting(archive.checkClaim(cluster))
                     .thenCompose(_ -> noting(Register.fetch(archive, cluster)
                             .thenAccept(register -> register.ifPresent(found -> tenants.addAll(found.tenants())))))
-                    .thenRun(() -> tenants.removeIf(
-                            tenant -> isUnborn.test(tenant.lineage().id())))
+                    .thenRun(() -> tenants.removeIf(isUnborn))
                     .thenRun(() -> job.expect(tenants.size()))
+                    .thenCompose(_ -> noting(new ArchivedExtent(archive, cluster)
+                            .fetch()
+                            .thenAccept(ends -> unprunedFromMillis = ends.unprunedFromMillis())))
                     .thenCompose(_ -> Sweep.over(tenants, this::checkSnapshots))
                     .thenCompose(_ -> Sweep.over(tenants, this::checkRemovals))
                     .thenCompose(_ -> followLogs())
@@ -124,7 +139,7 @@ final class VerifyJob {
         private CompletableFuture<Void> checkRemovals(Register.Tenant tenant) {
             return checkBars
                     .apply(new ArchivedBars(archive, cluster, tenant.lineage().id()))
-                    .thenAccept(lost -> lost.forEach(flaw -> found(tenant.name() + ": " + flaw)));
+                    .thenAccept(lost -> lost.forEach(flaw -> found(tenant, flaw)));
         }
 
         private CompletableFuture<Void> checkSnapshots(Register.Tenant tenant) {
@@ -136,7 +151,24 @@ final class VerifyJob {
                 } else if (saved.isEmpty()) {
                     job.failed(tenant.name(), "it has no snapshot yet");
                 }
-                return Sweep.over(saved, 1, snapshot -> check(tenant, snapshot, snapshot.equals(saved.getLast())));
+                return Sweep.over(saved, 1, snapshot -> check(tenant, snapshot, snapshot.equals(saved.getLast())))
+                        .thenCompose(
+                                _ -> saved.isEmpty() ? completedFuture(null) : checkOldest(tenant, saved.getFirst()));
+            });
+        }
+
+        private CompletableFuture<Void> checkOldest(Register.Tenant tenant, SavedSnapshot oldest) {
+            if (oldest.id().begunMillis() <= unprunedFromMillis) {
+                return completedFuture(null);
+            }
+            CompletableFuture<SnapshotManifest> manifest = SnapshotManifest.fetch(archive, oldest);
+            return Archive.flawIn(manifest).thenAccept(flaw -> {
+                if (flaw.isEmpty() && manifest.join().followsAnother()) {
+                    found(
+                            tenant,
+                            archive.damaged("the snapshot before " + ArchivePaths.manifest(oldest) + " is missing")
+                                    .getMessage());
+                }
             });
         }
 
@@ -155,7 +187,7 @@ final class VerifyJob {
                         job.skipped();
                         harmed(tenant, flaw.get());
                     } else if (!wasPruned) {
-                        found(tenant.name() + ": " + flaw.get());
+                        found(tenant, flaw.get());
                     }
                 });
             });

@@ -3,6 +3,7 @@ package io.idgraph.cluster.logarchive;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedExtent;
+import io.idgraph.cluster.archive.ArchivedExtent.Ends;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.history.HistoryRecord;
@@ -72,6 +73,10 @@ public final class ArchivedLog {
     private final SortedMap<Long, Gatherer> tenants = new TreeMap<>();
 
     private final List<Hole> holes = new ArrayList<>();
+    /** By shard. Pruning leaves an empty object as the oldest, so any other should have the number 0. */
+    private final SortedMap<Integer, LogObjectName> oldestUnlessEmpty = new TreeMap<>();
+
+    private Ends recorded = Ends.UNKNOWN;
     private long gatheredBytes;
     private final SortedMap<Integer, Long> listed = new TreeMap<>();
 
@@ -86,10 +91,10 @@ public final class ArchivedLog {
             Loop loop, ScratchFile scratch, Archive archive, long cluster, Collection<Start> starts) {
         var log = new ArchivedLog(loop, scratch, archive);
         starts.forEach(start -> log.tenants.put(start.lineage(), log.new Gatherer(start)));
-        return log.recordedExtent(cluster)
-                .thenCompose(recorded ->
-                        log.namesSince(cluster, starts).whenComplete((_, _) -> log.noteMissingEnds(cluster, recorded)))
+        return log.readExtent(cluster)
+                .thenCompose(_ -> log.namesSince(cluster, starts))
                 .thenCompose(log::sortAll)
+                .thenRun(() -> log.noteMissingEnds(cluster))
                 .thenApply(_ -> log)
                 .whenComplete((_, thrown) -> Optional.ofNullable(thrown).ifPresent(_ -> log.close()));
     }
@@ -125,17 +130,22 @@ public final class ArchivedLog {
     }
 
     /** It is read before the log is listed, since a running cluster adds to both. */
-    private CompletableFuture<LogExtent> recordedExtent(long cluster) {
-        CompletableFuture<LogExtent> recorded = patience.with(new ArchivedExtent(archive, cluster)::fetch);
-        return Archive.flawIn(recorded).thenApply(flaw -> {
+    private CompletableFuture<Void> readExtent(long cluster) {
+        CompletableFuture<Ends> reading = patience.with(new ArchivedExtent(archive, cluster)::fetch);
+        return Archive.flawIn(reading).thenAccept(flaw -> {
             flaw.ifPresent(cause -> holes.add(
                     new Hole(Long.MAX_VALUE, cause + ", and the newest log objects may be lost too", _ -> true)));
-            return flaw.isEmpty() ? recorded.join() : LogExtent.UNKNOWN;
+            recorded = flaw.isEmpty() ? reading.join() : Ends.UNKNOWN;
         });
     }
 
-    private void noteMissingEnds(long cluster, LogExtent recorded) {
-        recorded.objects().forEach((shard, written) -> {
+    private void noteMissingEnds(long cluster) {
+        oldestUnlessEmpty.forEach((shard, oldest) -> holes.add(new Hole(
+                oldest.millis() - 1,
+                oldest.lackOfPredecessorIn(archive),
+                start -> start.logBefore().objectsOf(shard) < oldest.sequence()
+                        && start.millis() > recorded.unprunedFromMillis())));
+        recorded.log().objects().forEach((shard, written) -> {
             long missing = written - listed.getOrDefault(shard, 0L);
             if (missing > 0) {
                 String cause = "the archive " + archive.url() + " lacks the newest " + missing + " of the objects in "
@@ -153,6 +163,9 @@ public final class ArchivedLog {
                         shard -> patience.with(() -> LogObjectName.list(archive, cluster, shard))
                                 .thenAccept(names -> {
                                     noteMissing(names);
+                                    names.stream()
+                                            .min(Comparator.comparingLong(LogObjectName::sequence))
+                                            .ifPresent(oldest -> oldestUnlessEmpty.put(shard, oldest));
                                     listed.put(shard, LogObjectName.countOf(names));
                                     wanted.addAll(after(starts, shard, names));
                                 })))
@@ -190,6 +203,9 @@ public final class ArchivedLog {
                     }
                     return fetches.remove().thenCompose(found -> {
                         found.ifPresent(object -> sort(object, name.millis()));
+                        if (found.isEmpty() || found.get().tenants().isEmpty()) {
+                            oldestUnlessEmpty.remove(name.shard());
+                        }
                         return gatheredBytes < GATHERED_BYTES_MAX ? spool.caughtUp() : endPieces();
                     });
                 })

@@ -132,6 +132,8 @@ public final class LogArchiver {
         /** The archive has all that was committed by then. */
         private long caughtUpAt = dueAt;
 
+        private long ledAtMillis = context.directory().lateMillis();
+
         Turn(Shard shard) {
             this.shard = shard;
         }
@@ -142,10 +144,12 @@ public final class LogArchiver {
 
         void take() {
             long begunAt = context.loop().millis();
+            long begunMillis = context.directory().lateMillis();
             dueAt = UNDER_WAY;
             uploads++;
             Futures.whenDone(Futures.attempt(this::ship), context.loop(), (hasMore, failure) -> {
                 uploads--;
+                ledAtMillis = failure == null ? begunMillis : ledAtMillis;
                 if (failure != null) {
                     dueAt = context.loop().millis() + RETRY_MILLIS;
                 } else if (hasMore) {
@@ -169,7 +173,7 @@ public final class LogArchiver {
                 return CompletableFuture.completedFuture(false);
             }
             return shard.histories().archived().isCounted()
-                    ? new Shipment(context, shard, destination, arrivals).send()
+                    ? new Shipment(context, shard, destination, arrivals, ledAtMillis).send()
                     : countObjects(destination).thenApply(_ -> true);
         }
 

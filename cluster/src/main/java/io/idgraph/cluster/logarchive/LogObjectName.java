@@ -81,11 +81,17 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
             if (error.failure() != Failure.NOT_FOUND) {
                 throw error;
             }
-            return list(archive, cluster, shard).thenApply(left -> {
+            return list(archive, cluster, shard).thenCompose(left -> {
+                Optional<LogObjectName> thinned = left.stream()
+                        .filter(other -> other.sequence == sequence && other.millis == millis)
+                        .findFirst();
+                if (thinned.isPresent() && !left.contains(this)) {
+                    return thinned.get().fetch(archive);
+                }
                 if (left.stream().anyMatch(other -> other.sequence < sequence || other.equals(this))) {
                     throw error;
                 }
-                return Optional.empty();
+                return CompletableFuture.completedFuture(Optional.<ByteReader>empty());
             });
         });
     }

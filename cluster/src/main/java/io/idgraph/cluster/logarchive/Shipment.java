@@ -29,17 +29,22 @@ import org.jspecify.annotations.Nullable;
 /** Takes the oldest unarchived records of one shard to the archive as one object, and then commits that they are there. */
 final class Shipment {
     private static final int BYTES_WANTED = 4 << 20;
+    private static final long UNCONFIRMED_MILLIS_MAX = 20_000;
 
     private final LeaderContext context;
     private final Shard shard;
     private final Archives.Destination destination;
     private final Arrivals arrivals;
+    private final long ledAtMillis;
     private final History log;
     private final ArchiveMarks marks;
     private final Int2ObjectMap<Sender> senders = new Int2ObjectLinkedOpenHashMap<>();
     private final ByteWriter records = new ByteWriter();
 
-    Shipment(LeaderContext context, Shard shard, Archives.Destination destination, Arrivals arrivals) {
+    /** @param ledAtMillis by the clock that dates objects, when this leader began its last shipment that succeeded */
+    Shipment(
+            LeaderContext context, Shard shard, Archives.Destination destination, Arrivals arrivals, long ledAtMillis) {
+        this.ledAtMillis = ledAtMillis;
         this.arrivals = arrivals;
         this.context = context;
         this.shard = shard;
@@ -58,9 +63,17 @@ final class Shipment {
                                 droppedBefore, own -> senderOf(own.getIntKey()).skipTo(own.getLongValue()));
                     }
                 })
+                .thenCompose(_ -> confirmLeadership())
                 .thenCompose(_ -> upload())
                 .thenCompose(this::commit)
                 .thenApply(_ -> isFull());
+    }
+
+    /** A leader that has slept would upload purged values under today's date. One that is only cut off must still save its last records. */
+    private CompletableFuture<?> confirmLeadership() {
+        return records.size() > 0 && context.directory().lateMillis() - ledAtMillis > UNCONFIRMED_MILLIS_MAX
+                ? shard.group().readBarrier()
+                : CompletableFuture.completedFuture(null);
     }
 
     private boolean isFull() {

@@ -183,7 +183,8 @@ public final class Purger {
         prepare(shard, tenant, home);
         watchKeptCopy(id);
 
-        Purges next = context.directory().backups().setting().equals(BackupSetting.NONE)
+        BackupSetting setting = context.directory().backups().setting();
+        Purges next = !setting.hasArchive() && setting.holdingPurges().isEmpty()
                 ? purges.listed(Purges.Listing.NO_ARCHIVE, ArchiveMarks.NO_ARCHIVE)
                 : purges.countingIn(shard.level() >= Levels.SECOND ? folder() : ArchiveMarks.NO_ARCHIVE);
         if (next.equals(purges)) {

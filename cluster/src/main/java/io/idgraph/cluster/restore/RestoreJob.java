@@ -13,11 +13,10 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.logarchive.ArchivedLog;
+import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.control.api.BackupCatalog;
-import io.idgraph.control.api.Deletion;
-import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.Levels;
@@ -28,7 +27,6 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +65,7 @@ final class RestoreJob {
     private final RestoreRequest request;
     private final Patience patience;
     private final long begunMillis;
+    private final FreshRegisters fresh;
     private final SortedMap<String, TenantRestore> tenants = new TreeMap<>();
     private final List<RestoreProgress.Result> results = new ArrayList<>();
     private final SortedMap<Long, ArchivedLog> logs = new TreeMap<>();
@@ -76,8 +75,8 @@ final class RestoreJob {
     /** The clusters from whose folders earlier runs have restored tenants. */
     private final List<Long> restoredFrom = new ArrayList<>();
 
-    private Map<String, List<Deletion>> deletedHere = Map.of();
-    private final Set<Long> knownDeletions = new HashSet<>();
+    private final KnownDeletions deletions;
+
     private @Nullable String error;
     private boolean isCalledOff;
 
@@ -86,8 +85,12 @@ final class RestoreJob {
         this.archive = archive;
         this.request = request;
         context = tools.context();
+        deletions = new KnownDeletions(context);
         begunMillis = context.directory().roughMillis();
         patience = new Patience(context.loop(), PATIENCE_MILLIS);
+        fresh = new FreshRegisters(() -> patience.with(() -> Registers.read(archive))
+                .thenCompose(
+                        registers -> takeRevocations(registers).thenApply(_ -> registers.asSeenByHeir(ownFolder()))));
     }
 
     /** @param onNames is told which tenants it is going to make */
@@ -176,11 +179,7 @@ final class RestoreJob {
         }
         Map<String, TenantEntry> present = context.directory().backups().tenants().stream()
                 .collect(Collectors.toMap(TenantEntry::name, Function.identity()));
-        context.directory()
-                .deletions()
-                .all()
-                .forEach(one -> knownDeletions.add(one.lineage().id()));
-        deletedHere = context.directory().deletions().all().stream().collect(Collectors.groupingBy(Deletion::name));
+        deletions.catchUp();
         List<String> unchosen = names.stream()
                 .filter(source -> request.cluster() == 0
                         && !present.containsKey(Objects.requireNonNullElse(request.as(), source)))
@@ -198,7 +197,7 @@ final class RestoreJob {
         List<Registers.Source> sources = registers.find(source, request.cluster());
         if (sources.isEmpty()
                 ? registers.hasDeleted(source)
-                : isDeletedHere(sources.getFirst(), registers, present.get(source))) {
+                : deletions.cover(sources.getFirst(), registers, present.get(source))) {
             throw new ServiceException(Failure.GONE, "the tenant " + source + " has been deleted");
         }
         if (sources.isEmpty()) {
@@ -222,22 +221,6 @@ final class RestoreJob {
                 .atMost(Math.min(request.from(), request.to()), request.acceptsLoss())
                 .thenAccept(origin ->
                         tenants.put(name, new TenantRestore(tools, request, name, origin, present.get(source))));
-    }
-
-    /**
-     * This cluster may know of a deletion that has not reached this archive. It spares what was restored from the deleted
-     * tenant, as when that has moved to another cluster. A namesake's counts only if none lives on here.
-     */
-    private boolean isDeletedHere(Registers.Source source, Registers registers, @Nullable TenantEntry namesake) {
-        TenantLineage lineage = source.lineage();
-        return !source.isLone()
-                && (context.directory().deletions().coversLineage(lineage.id())
-                        || ((namesake == null || namesake.lineage().root() != lineage.root())
-                                && deletedHere.getOrDefault(source.name(), List.of()).stream()
-                                        .anyMatch(one -> registers.isOfSibling(one, source.name(), lineage)
-                                                && !lineage.descendsFrom(
-                                                        one.lineage().id())
-                                                && !registers.hasJudged(one, source.cluster()))));
     }
 
     /** An archive that its cluster has left knows nothing of what came after. */
@@ -317,24 +300,66 @@ final class RestoreJob {
                                                     .base()
                                                     .lineage()
                                                     .id())
-                                            .thenCompose(tenant::follow)));
+                                            .thenCompose(run -> follow(tenant, run))));
                 });
+    }
+
+    /** A restore of all passes over a name that never became a tenant. */
+    private CompletableFuture<Void> follow(TenantRestore tenant, ArchivedRun run) {
+        Origin origin = tenant.origin();
+        if (request.tenant() == null
+                && run.highest() == 0
+                && run.flaw() == null
+                && origin.search().registers().isUnborn(origin.base().folder())) {
+            tenants.remove(tenant.name());
+            return CompletableFuture.completedFuture(null);
+        }
+        return tenant.follow(run);
     }
 
     /** The keys for every tenant come last, or their senders would be refused for tenants that wait for their turn. */
     private CompletableFuture<Void> buildWithKeys(Registers registers, long cluster) {
         BackupCatalog catalog = context.directory().backups();
-        boolean isCopy = request.tenant() != null && tenants.values().stream().allMatch(TenantRestore::isCopy);
-        Set<KeyHash> revoked = isCopy ? Set.of() : registers.revokedFor(cluster);
+
         List<KeyEntry> keys = newClusterKeys(registers, cluster);
         requireRevocations(registers, cluster, keys);
-        return patience.with(
-                        () -> new ArchivedKeys(context.loop(), tools.archives(), catalog).apply(archive.url(), revoked))
-                .thenCompose(_ -> patience.with(() -> takeDeletions(registers, cluster)))
+        return takeRevocations(registers)
+                .thenCompose(_ -> request.tenant() != null
+                        ? CompletableFuture.completedFuture(null)
+                        : patience.with(() -> deletions.takeFrom(registers, cluster)))
                 .thenCompose(_ -> patience.with(this::markSources))
                 .thenCompose(_ -> build())
+                .thenCompose(_ -> fresh.get())
+                .thenAccept(now -> requireRevocations(now, cluster, keys))
                 .thenCompose(_ -> patience.with(
                         () -> catalog.add(latestCluster().isEmpty() ? List.of() : keys, context.deadline())));
+    }
+
+    private CompletableFuture<Void> takeRevocations(Registers registers) {
+        OptionalLong cluster = latestCluster();
+        if (cluster.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        boolean isCopy = request.tenant() != null && tenants.values().stream().allMatch(TenantRestore::isCopy);
+        Set<KeyHash> revoked = isCopy ? Set.of() : registers.revokedFor(cluster.getAsLong());
+        var keys = new ArchivedKeys(
+                context.loop(), tools.archives(), context.directory().backups());
+        return patience.with(() -> keys.apply(archive.url(), revoked));
+    }
+
+    /** A source that still runs may have revoked keys, deleted the tenant or left the archive while it was being built. */
+    private CompletableFuture<Void> checkAgain(TenantRestore tenant) {
+        Registers.Source source = tenant.origin().latest();
+        return (tenant.isCopy() || source.isLone()
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : fresh.get().thenAccept(now -> {
+                            requireRevocations(now, source.cluster(), tenant.keys());
+                            if (now.named(source.name()).stream()
+                                    .noneMatch(other -> other.folder().equals(source.folder()))) {
+                                throw KnownDeletions.deletedSinceStart(source.name());
+                            }
+                        }))
+                .thenRun(() -> deletions.requireNoNewOne(tenant.name()));
     }
 
     /** A cluster that has another archive goes on without this one from the start. */
@@ -367,8 +392,7 @@ final class RestoreJob {
                         TENANTS_AT_ONCE,
                         tenant -> noting(
                                 tenant.name(),
-                                () -> tenant.run(era, () -> requireNoDeletionSinceStart(tenant.name()))
-                                        .thenAccept(results::add))));
+                                () -> tenant.run(era, () -> checkAgain(tenant)).thenAccept(results::add))));
     }
 
     private CompletableFuture<Void> noteForks(long era) {
@@ -388,38 +412,8 @@ final class RestoreJob {
         });
     }
 
-    /** Another run may have restored it meanwhile. Once this one has its stand-in, such a run would have ended that. */
-    private void requireNoDeletionSinceStart(String name) {
-        Collection<Deletion> all = context.directory().deletions().all();
-        if (all.stream()
-                .anyMatch(one -> one.name().equals(name)
-                        && !knownDeletions.contains(one.lineage().id()))) {
-            throw new ServiceException(
-                    Failure.GONE, "the tenant " + name + " has been deleted since the restore began");
-        }
-    }
-
     private long ownFolder() {
         return context.directory().backups().setting().cluster();
-    }
-
-    /** So that a new tenant of a deleted name leaps here too. A restore ends no tenant that this cluster has. */
-    private CompletableFuture<Void> takeDeletions(Registers registers, long cluster) {
-        if (request.tenant() != null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        Set<Long> present = context.directory().backups().tenants().stream()
-                .map(tenant -> tenant.lineage().id())
-                .collect(Collectors.toSet());
-        Deletions deletions = context.directory().deletions();
-        List<Deletion> missing = registers.deletedFor(cluster).stream()
-                .filter(deletion -> !deletions.coversLineage(deletion.lineage().id())
-                        && !present.contains(deletion.lineage().id()))
-                .toList();
-        missing.forEach(one -> knownDeletions.add(one.lineage().id()));
-        return missing.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : deletions.commit(missing, context.deadline()).thenAccept(_ -> {});
     }
 
     /** Turns a tenant's failure into its result. */

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -207,15 +208,13 @@ final class TenantRestore {
                 / weight();
     }
 
-    /** @param beforeOpening may throw */
-    CompletableFuture<RestoreProgress.Result> run(long era, Runnable beforeOpening) {
+    /** @param beforeOpening may fail the restore */
+    CompletableFuture<RestoreProgress.Result> run(long era, Supplier<CompletableFuture<?>> beforeOpening) {
         isBuilding = true;
         return addLatestRemovals()
                 .thenCompose(_ -> addArchivedWitness(era))
                 .thenCompose(_ -> build.run(
-                        log,
-                        request.to(),
-                        made -> addLiveWitness().thenRun(beforeOpening).thenCompose(_ -> finish(made, era))))
+                        log, request.to(), made -> addLiveWitness().thenCompose(_ -> finish(made, era, beforeOpening))))
                 .whenComplete((_, thrown) -> {
                     isBuilding = false;
                     if (thrown != null) {
@@ -305,7 +304,7 @@ final class TenantRestore {
         losses.add(loss);
     }
 
-    private CompletableFuture<Void> finish(TenantEntry made, long era) {
+    private CompletableFuture<Void> finish(TenantEntry made, long era, Supplier<CompletableFuture<?>> beforeOpening) {
         requireEnd(build.reached());
         var later = new LaterBars(
                 build.reached(),
@@ -316,6 +315,7 @@ final class TenantRestore {
                 witnesses);
         return new Replay(context.loop(), context.groups())
                 .finish(made, era, later, policy -> withPartitions(Objects.requireNonNull(policy)))
+                .thenCompose(last -> beforeOpening.get().thenApply(_ -> last))
                 .thenCompose(last -> patience.with(() -> context.directory()
                         .standIns()
                         .open(made, last.policy().partitions(), keys(), context.deadline())));

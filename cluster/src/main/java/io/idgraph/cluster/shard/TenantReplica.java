@@ -370,7 +370,7 @@ public final class TenantReplica extends WorkScheduler.Worker {
         stop();
         runner.close();
         ownership.close();
-        slice.records().close();
+        slice.close();
     }
 
     /** A half-done event cannot be saved. */

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * Lists a snapshot's parts. It is written last, so a snapshot that has one is whole.
  *
  * @param slices one for each shard of the head's placement, in that order
+ * @param followsAnother whether the folder is known to have had an earlier one. Since the second cluster level
  */
 public record SnapshotManifest(
         SnapshotId id,
@@ -25,7 +26,8 @@ public record SnapshotManifest(
         SnapshotHead head,
         SnapshotPart home,
         List<SnapshotPart> slices,
-        LogExtent logBefore) {
+        LogExtent logBefore,
+        boolean followsAnother) {
 
     /** Also stands for the formats of the records and the home, which are those of a shard's checkpoint. */
     private static final int FORMAT = 5;
@@ -44,15 +46,18 @@ public record SnapshotManifest(
                 SnapshotHead.read(in),
                 SnapshotPart.read(in),
                 in.list(SnapshotPart::read),
-                LogExtent.read(in));
+                LogExtent.read(in),
+                in.hasMore() && in.bool());
     }
 
+    /** Nothing may follow it. */
     public ByteWriter writeTo(ByteWriter out) {
         out.u8(FORMAT).add(id::writeTo).string(name).add(lineage::writeTo).i64(seed);
-        return out.add(head::writeTo)
+        out.add(head::writeTo)
                 .add(home::writeTo)
                 .list(slices, SnapshotPart::writeTo)
                 .add(logBefore::writeTo);
+        return followsAnother ? out.bool(true) : out;
     }
 
     public long position() {

@@ -31,10 +31,10 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
 
     /** One attempt. It fails once a part's node is lost or the archive stops taking objects, and leaves no manifest. */
     public CompletableFuture<SnapshotManifest> take(
-            TenantEntry tenant, String url, SnapshotId id, LogExtent logBefore) {
+            TenantEntry tenant, String url, SnapshotId id, LogExtent logBefore, boolean followsAnother) {
         var patience = new Patience(context.loop(), PATIENCE_MILLIS);
         return patience.with(() -> open(tenant))
-                .thenCompose(opened -> upload(tenant, url, id, logBefore, opened))
+                .thenCompose(opened -> upload(tenant, url, id, logBefore, followsAnother, opened))
                 .thenCompose(manifest -> patience.with(() -> archives.open(url)
                                 .put(ArchivePaths.manifest(manifest.saved()), manifest.writeTo(new ByteWriter())))
                         .thenApply(_ -> manifest));
@@ -51,7 +51,12 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
     }
 
     private CompletableFuture<SnapshotManifest> upload(
-            TenantEntry tenant, String url, SnapshotId id, LogExtent logBefore, ByteReader opened) {
+            TenantEntry tenant,
+            String url,
+            SnapshotId id,
+            LogExtent logBefore,
+            boolean followsAnother,
+            ByteReader opened) {
         var head = SnapshotHead.read(opened);
         List<SnapshotUploads.Pin> pins = new ArrayList<>(List.of(SnapshotUploads.Pin.read(opened)));
         pins.addAll(opened.list(SnapshotUploads.Pin::read));
@@ -80,7 +85,8 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
                         head,
                         parts[0],
                         List.of(parts).subList(1, parts.length),
-                        logBefore));
+                        logBefore,
+                        followsAnother));
     }
 
     /** Once another part has failed it stops asking, which ends the upload. */

@@ -139,7 +139,14 @@ public final class SnapshotUploads {
 
     private Pin pinSlice(TenantReplica tenant) {
         Slice records = tenant.slice().records();
-        return pin(Snapshots.of(records.scan()), records.bytes());
+        Snapshot scan = Snapshots.of(records.scan());
+        Runnable release = tenant.slice().hold();
+        return pin(
+                Snapshots.of(scan::next, () -> {
+                    scan.close();
+                    release.run();
+                }),
+                records.bytes());
     }
 
     private Pin pin(Snapshot scan, long memoryBytes) {
@@ -164,6 +171,9 @@ public final class SnapshotUploads {
         Pinned found = pinned.get(id);
         if (found == null) {
             throw Upload.interrupted();
+        }
+        if (context.directory().deletions().coversLineage(snapshot.lineage())) {
+            found.upload().abandon();
         }
         keep(id, found.upload());
         var answer = new CompletableFuture<Optional<SnapshotPart>>();

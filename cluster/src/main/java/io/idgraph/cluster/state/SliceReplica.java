@@ -37,6 +37,8 @@ public final class SliceReplica {
     private long lostRangeEpoch;
     private long leapFromEpoch;
     private long leapToEpoch;
+    private int holders;
+    private boolean isClosed;
 
     public SliceReplica(Slice records) {
         this.records = records;
@@ -44,6 +46,26 @@ public final class SliceReplica {
 
     public Slice records() {
         return records;
+    }
+
+    /** Keeps the records from being freed until the result is run, even if the tenant leaves this replica. */
+    public Runnable hold() {
+        holders++;
+        return () -> {
+            holders--;
+            freeIfUnused();
+        };
+    }
+
+    public void close() {
+        isClosed = true;
+        freeIfUnused();
+    }
+
+    private void freeIfUnused() {
+        if (isClosed && holders == 0) {
+            records.close();
+        }
     }
 
     /** See {@link Prefetch}. */

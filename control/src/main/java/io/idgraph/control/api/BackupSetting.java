@@ -2,6 +2,7 @@ package io.idgraph.control.api;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 
 /**
  * The cluster's archive.
@@ -10,19 +11,77 @@ import io.idgraph.wire.ByteWriter;
  * @param keepMillis how far back a restore must be able to go
  * @param cluster the ID under which the cluster writes there, or 0 if it may only read, as after a restore. Each
  *     {@code backup set} that starts the writing draws a new one, so no two histories share one
+ * @param former those at other URLs with which it has business left. Since level 2
  */
-public record BackupSetting(String url, long keepMillis, long cluster) {
+public record BackupSetting(String url, long keepMillis, long cluster, List<Former> former) {
     public static final BackupSetting NONE = new BackupSetting("", 0, 0);
 
-    /** Backups are off, but the archive was not abandoned, and so still has what is erased later. Since level 2. */
-    public static final BackupSetting LEFT = new BackupSetting("", 1, 0);
+    private static final long STORED_IF_ANY_FORMER = 1L << 62;
+
+    /**
+     * An archive that the cluster has left.
+     *
+     * @param cluster its folder there, or 0 if it only read
+     * @param awaitsMark whether the archive has yet to be told so
+     * @param holdsPurges false if it was abandoned. Otherwise it has erased values until it is deleted
+     */
+    public record Former(String url, long cluster, boolean awaitsMark, boolean holdsPurges) {
+        static Former read(ByteReader in) {
+            return new Former(in.string(), in.i64(), in.bool(), in.bool());
+        }
+
+        void writeTo(ByteWriter out) {
+            out.string(url).i64(cluster).bool(awaitsMark).bool(holdsPurges);
+        }
+    }
+
+    public BackupSetting(String url, long keepMillis, long cluster) {
+        this(url, keepMillis, cluster, List.of());
+    }
 
     public static BackupSetting read(ByteReader in) {
-        return new BackupSetting(in.string(), in.varint(), in.i64());
+        String url = in.string();
+        long stored = in.varint();
+        return new BackupSetting(
+                url,
+                stored & ~STORED_IF_ANY_FORMER,
+                in.i64(),
+                (stored & STORED_IF_ANY_FORMER) == 0 ? List.of() : List.copyOf(in.list(Former::read)));
     }
 
     public void writeTo(ByteWriter out) {
-        out.string(url).varint(keepMillis).i64(cluster);
+        out.string(url)
+                .varint(former.isEmpty() ? keepMillis : keepMillis | STORED_IF_ANY_FORMER)
+                .i64(cluster);
+        if (!former.isEmpty()) {
+            out.list(former, Former::writeTo);
+        }
+    }
+
+    /** Without those that need nothing more. The present archive is watched in any case. */
+    public BackupSetting withFormer(List<Former> all) {
+        return new BackupSetting(
+                url,
+                keepMillis,
+                cluster,
+                all.stream()
+                        .map(one -> new Former(
+                                one.url,
+                                one.cluster,
+                                one.awaitsMark && (one.cluster != 0 || !one.url.equals(url)),
+                                one.holdsPurges && !one.url.equals(url)))
+                        .filter(one -> one.awaitsMark || one.holdsPurges)
+                        .distinct()
+                        .toList());
+    }
+
+    /** The URLs of the former archives that still have what is erased now. */
+    public List<String> holdingPurges() {
+        return former.stream()
+                .filter(Former::holdsPurges)
+                .map(Former::url)
+                .distinct()
+                .toList();
     }
 
     public boolean hasArchive() {
@@ -38,12 +97,8 @@ public record BackupSetting(String url, long keepMillis, long cluster) {
         return hasArchive() && !writes() && keepMillis > 0;
     }
 
-    public BackupSetting asShown() {
-        return hasArchive() ? this : NONE;
-    }
-
     /** For a cluster that has gone back. */
     public BackupSetting readOnly() {
-        return new BackupSetting(url, keepMillis, 0);
+        return new BackupSetting(url, keepMillis, 0, former);
     }
 }

@@ -86,7 +86,7 @@ record BackupCalls(BackupService backups) {
     }
 
     /** The usual spellings of one place come out the same. */
-    private static @Nullable String urlIn(JsonNode body) {
+    static @Nullable String urlIn(JsonNode body) {
         String url = text(body, "url");
         return url == null ? null : url.replaceFirst("^file://(?=/)", "").replaceFirst("(?<=[^/:])/+$", "");
     }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,7 @@ record RestoreCalls(IdentityService service) {
         JsonBody.require(
                 !body.has("cluster") || cluster.matches("[0-9a-f]{16}"), "cluster must be 16 hexadecimal digits");
         return new RestoreRequest(
-                body.get("url").asText(),
+                Objects.requireNonNull(BackupCalls.urlIn(body)),
                 name(body, "tenant"),
                 body.has("to") ? positive(body, "to", POSITION_MAX) : RestoreRequest.END,
                 body.has("from") ? positive(body, "from", POSITION_MAX) : RestoreRequest.END,

@@ -4,11 +4,11 @@ import io.idgraph.platform.ObjectStore;
 import io.idgraph.platform.StoreException;
 import java.util.List;
 
-/** The calls of an {@link ObjectStore}, for any thread that may wait. */
+/** The calls of an {@link ObjectStore}, for any thread that may wait. A transfer reports its progress if it can. */
 interface BlockingStore {
-    boolean create(String name, byte[] bytes) throws StoreException;
+    boolean create(String name, byte[] bytes, Runnable onProgress) throws StoreException;
 
-    byte[] get(String name) throws StoreException;
+    byte[] get(String name, Runnable onProgress) throws StoreException;
 
     /** In any order. */
     List<String> list(String folder) throws StoreException;

@@ -31,7 +31,7 @@ record DirectoryStore(Path root) implements BlockingStore {
 
     /** A hard link makes a whole file appear unless the name is taken, on NFS too. A rename would replace it. */
     @Override
-    public boolean create(String name, byte[] bytes) throws StoreException {
+    public boolean create(String name, byte[] bytes, Runnable onProgress) throws StoreException {
         Path file = root.resolve(name);
         Path folder = Objects.requireNonNull(file.getParent());
         try {
@@ -54,7 +54,7 @@ record DirectoryStore(Path root) implements BlockingStore {
     }
 
     @Override
-    public byte[] get(String name) throws StoreException {
+    public byte[] get(String name, Runnable onProgress) throws StoreException {
         Path file = root.resolve(name);
         try {
             if (Files.size(file) <= ObjectStore.OBJECT_BYTES_MAX) {

@@ -4,19 +4,20 @@ import io.idgraph.platform.ObjectStore;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.SdkSystemSetting;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -27,22 +28,32 @@ final class S3Store implements BlockingStore {
     private static final int INSUFFICIENT_STORAGE = 507;
     private static final Set<String> FULL_CODES = Set.of("QuotaExceeded", "XMinioAdminBucketQuotaExceeded");
 
+    private static final Duration SILENCE_MAX = Duration.ofSeconds(15);
+
+    /** The wait for an answer begins while megabytes of such an upload may lie in the network's buffers. */
+    private static final int LARGE_BYTES = 128 << 10;
+
+    private static final Duration SILENCE_MAX_AFTER_LARGE = Duration.ofMinutes(2);
+
     private final String bucket;
     private final String prefix;
-    private @Nullable S3Client client;
+    private final S3Clients maker;
+    private final Map<Duration, S3Client> clients = new HashMap<>();
 
     /** The prefix is empty or ends in a slash. */
-    S3Store(String bucket, String prefix) {
+    S3Store(S3Clients maker, String bucket, String prefix) {
+        this.maker = maker;
         this.bucket = bucket;
         this.prefix = prefix;
     }
 
     @Override
-    public boolean create(String name, byte[] bytes) throws StoreException {
+    public boolean create(String name, byte[] bytes, Runnable onProgress) throws StoreException {
         var body = RequestBody.fromContentProvider(
-                () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
+                () -> watched(new ByteArrayInputStream(bytes), onProgress), bytes.length, "application/octet-stream");
         try {
-            client().putObject(put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"), body);
+            client(bytes.length < LARGE_BYTES ? SILENCE_MAX : SILENCE_MAX_AFTER_LARGE)
+                    .putObject(put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"), body);
             return true;
         } catch (SdkException | UncheckedIOException e) {
             if (e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED) {
@@ -53,9 +64,10 @@ final class S3Store implements BlockingStore {
     }
 
     @Override
-    public byte[] get(String name) throws StoreException {
-        try (var object = client().getObject(get -> get.bucket(bucket).key(prefix + name))) {
-            byte[] bytes = object.readNBytes(ObjectStore.OBJECT_BYTES_MAX);
+    public byte[] get(String name, Runnable onProgress) throws StoreException {
+        try (var object =
+                client(SILENCE_MAX).getObject(get -> get.bucket(bucket).key(prefix + name))) {
+            byte[] bytes = watched(object, onProgress).readNBytes(ObjectStore.OBJECT_BYTES_MAX);
             // A connection that breaks must not pass for damage.
             Long length = object.response().contentLength();
             if (length != null && bytes.length < Math.min(length, ObjectStore.OBJECT_BYTES_MAX)) {
@@ -74,7 +86,8 @@ final class S3Store implements BlockingStore {
         String within = prefix + folder;
         List<String> keys = new ArrayList<>();
         try {
-            for (var page : client().listObjectsV2Paginator(
+            for (var page : client(SILENCE_MAX)
+                    .listObjectsV2Paginator(
                             list -> list.bucket(bucket).prefix(within).delimiter("/"))) {
                 page.contents().forEach(object -> keys.add(object.key()));
                 page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
@@ -91,40 +104,37 @@ final class S3Store implements BlockingStore {
     @Override
     public void delete(String name) throws StoreException {
         try {
-            client().deleteObject(delete -> delete.bucket(bucket).key(prefix + name));
+            client(SILENCE_MAX).deleteObject(delete -> delete.bucket(bucket).key(prefix + name));
         } catch (SdkException | UncheckedIOException e) {
             throw explain(e);
         }
     }
 
     /** Made at the first call, since that reads files and loads a thousand classes. */
-    private synchronized S3Client client() throws StoreException {
+    private synchronized S3Client client(Duration silenceMax) throws StoreException {
+        S3Client client = clients.get(silenceMax);
         if (client == null) {
             try {
-                client = connect();
+                client = maker.connect(silenceMax);
+            } catch (IOException | GeneralSecurityException e) {
+                throw new StoreException(Kind.UNREACHABLE, "check AWS_CA_BUNDLE on the node: " + firstClauseOf(e));
             } catch (RuntimeException e) {
                 throw new StoreException(
                         Kind.UNREACHABLE, "check AWS_REGION and AWS_ENDPOINT_URL on the node: " + firstClauseOf(e));
             }
+            clients.put(silenceMax, client);
         }
         return client;
     }
 
-    /** Takes the endpoint, region and credentials from the SDK's usual variables and files. */
-    private static S3Client connect() {
-        // A node calls the instance's metadata address only if its operator has asked for that.
-        SdkSystemSetting metadata = SdkSystemSetting.AWS_EC2_METADATA_DISABLED;
-        if (System.getenv(metadata.environmentVariable()) == null) {
-            System.getProperties().putIfAbsent(metadata.property(), "true");
-        }
-        // Many services lack a host name for each bucket, and the SDK's newer checksums. Objects have their own.
-        return S3Client.builder()
-                .forcePathStyle(true)
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .httpClientBuilder(UrlConnectionHttpClient.builder()
-                        .connectionTimeout(Duration.ofSeconds(2))
-                        .socketTimeout(Duration.ofSeconds(15)))
-                .build();
+    private static InputStream watched(InputStream bytes, Runnable onProgress) {
+        return new FilterInputStream(bytes) {
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+                onProgress.run();
+                return super.read(into, offset, length);
+            }
+        };
     }
 
     /** A service's own message is left out: it may name the access key, and differs with each request. */
@@ -135,6 +145,10 @@ final class S3Store implements BlockingStore {
                             ? null
                             : refusal.awsErrorDetails().errorCode(),
                     "");
+            if (code.equals("InvalidObjectState")) {
+                return new StoreException(
+                        Kind.COLD, "an object is in a cold storage class, and must be fetched back from there");
+            }
             boolean isFull = refusal.statusCode() == INSUFFICIENT_STORAGE || FULL_CODES.contains(code);
             return new StoreException(
                     isFull ? Kind.FULL : Kind.UNREACHABLE,

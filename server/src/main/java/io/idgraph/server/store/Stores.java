@@ -31,7 +31,7 @@ public final class Stores implements ObjectStore.Opener {
         Matcher s3 = S3.matcher(url);
         if (s3.matches()) {
             String prefix = s3.group(2).isEmpty() ? "" : s3.group(2).substring(1) + "/";
-            return new S3Store(s3.group(1), prefix);
+            return new S3Store(new S3Clients(System.getenv()), s3.group(1), prefix);
         }
         String path = url.startsWith("file://") ? url.substring("file://".length()) : url;
         if (!path.startsWith("/") || path.chars().anyMatch(Character::isISOControl)) {

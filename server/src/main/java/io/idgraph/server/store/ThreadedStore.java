@@ -6,11 +6,14 @@ import io.idgraph.platform.ObjectStore;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one store's calls on threads of its own, so that a mount which hangs holds up nothing else. */
 final class ThreadedStore implements ObjectStore {
@@ -20,39 +23,44 @@ final class ThreadedStore implements ObjectStore {
     private final Loop loop;
     private final BlockingStore store;
     private final long timeoutMillis;
-    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("archive-", 0).daemon().factory());
+    private final ThreadPoolExecutor threads;
 
     ThreadedStore(Loop loop, BlockingStore store, long timeoutMillis) {
         this.loop = loop;
         this.store = store;
         this.timeoutMillis = timeoutMillis;
+        // Only a virtual thread leaves a socket when it is interrupted. In a mount that hangs, it would hold its
+        // carrier.
+        Thread.Builder builder =
+                store instanceof DirectoryStore ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
+        threads = new ThreadPoolExecutor(
+                THREADS,
+                THREADS,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                builder.name("archive-", 0).factory());
         threads.allowCoreThreadTimeOut(true);
     }
 
     @Override
     public CompletableFuture<Boolean> create(String name, byte[] bytes) {
-        return run(name, () -> store.create(name, bytes));
+        return run(name, onProgress -> store.create(name, bytes, onProgress));
     }
 
     @Override
     public CompletableFuture<byte[]> get(String name) {
-        return run(name, () -> store.get(name));
+        return run(name, onProgress -> store.get(name, onProgress));
     }
 
     @Override
     public CompletableFuture<List<String>> list(String folder) {
-        return run(folder, () -> store.list(folder).stream().sorted().toList());
+        return run(folder, _ -> store.list(folder).stream().sorted().toList());
     }
 
     @Override
     public CompletableFuture<Void> delete(String name) {
-        return run(name, () -> {
+        return run(name, _ -> {
                     store.delete(name);
                     return name;
                 })
@@ -70,9 +78,10 @@ final class ThreadedStore implements ObjectStore {
             return CompletableFuture.failedFuture(new StoreException(Kind.DAMAGED, "no object can be named " + name));
         }
         var done = new CompletableFuture<T>();
-        Runnable task = () -> {
+        var watch = new Watch();
+        Runnable work = () -> {
             try {
-                T result = call.run();
+                T result = call.run(watch::noteProgress);
                 loop.execute(() -> done.complete(result));
             } catch (StoreException failure) {
                 loop.execute(() -> done.completeExceptionally(failure));
@@ -81,15 +90,50 @@ final class ThreadedStore implements ObjectStore {
                 loop.execute(() -> done.completeExceptionally(new StoreException(Kind.UNREACHABLE, "internal error")));
             }
         };
-        Loop.Timer timeout = loop.schedule(timeoutMillis, () -> {
+        var task = new FutureTask<>(work, true);
+        watch.await(() -> {
             threads.remove(task);
+            task.cancel(!canBeUnmounted());
             done.completeExceptionally(new StoreException(Kind.UNREACHABLE, "it did not answer in time"));
         });
         threads.execute(task);
-        return done.whenComplete((_, _) -> timeout.cancel());
+        return done.whenComplete((_, _) -> watch.cancel());
     }
 
     private interface Call<T> {
-        T run() throws StoreException;
+        T run(Runnable onProgress) throws StoreException;
+    }
+
+    /** Limits a call's silence, and not its length. The slower it has been, the longer the network's buffers take to drain. */
+    private final class Watch {
+        private final long begunNanos = System.nanoTime();
+        private volatile long busyMillis;
+        private volatile boolean hasProgressed;
+        private Loop.@Nullable Timer timer;
+
+        void noteProgress() {
+            busyMillis = elapsedMillis();
+            hasProgressed = true;
+        }
+
+        void await(Runnable onTimeout) {
+            long left = busyMillis
+                    + Math.min(busyMillis, timeoutMillis)
+                    + timeoutMillis / (hasProgressed ? 2 : 1)
+                    - elapsedMillis();
+            if (left > 0) {
+                timer = loop.schedule(Math.min(left, timeoutMillis / 2), () -> await(onTimeout));
+            } else {
+                onTimeout.run();
+            }
+        }
+
+        void cancel() {
+            Optional.ofNullable(timer).ifPresent(Loop.Timer::cancel);
+        }
+
+        private long elapsedMillis() {
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - begunNanos);
+        }
     }
 }

@@ -8,6 +8,7 @@ import io.idgraph.server.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,20 @@ class BackupCallsTest {
         assertThat(refusal.toString()).doesNotContain("hunter2");
         assertThat(directory).isEmptyDirectory();
         assertThat(admin.get("/v1/backup").ok().get("state").asText()).isEqualTo("off");
+    }
+
+    @Test
+    void aRestoreSpellsAUrlAsTheSettingDoes() {
+        String id = admin.send("POST", "/v1/restores", "{url: 'file://%s/', all: true}".formatted(directory))
+                .ok()
+                .get("id")
+                .asText();
+
+        JsonNode ended = Stream.generate(() -> admin.get("/v1/restores/" + id).ok())
+                .filter(progress -> progress.get("done").asBoolean())
+                .findFirst()
+                .orElseThrow();
+        assertThat(ended.get("failure").asText()).endsWith(" at " + directory);
     }
 
     @Test

@@ -22,6 +22,7 @@ public final class SimulatedStore {
     private NavigableMap<String, byte[]> objects = share;
     private boolean full;
     private boolean refusesDeletes;
+    private Predicate<String> coldNames = _ -> false;
     private Predicate<String> refusedNames = _ -> false;
     private boolean unreachable;
     private double failureRate;
@@ -44,6 +45,11 @@ public final class SimulatedStore {
     /** It is full for these names alone. */
     public void refuse(Predicate<String> names) {
         refusedNames = names;
+    }
+
+    /** As a lifecycle rule does that moves objects to a cold storage class. */
+    public void freeze(Predicate<String> names) {
+        coldNames = names;
     }
 
     public void setUnreachable(boolean unreachable) {
@@ -146,6 +152,9 @@ public final class SimulatedStore {
     private byte[] find(String name) throws StoreException {
         if (!objects.containsKey(name)) {
             throw new StoreException(Kind.MISSING, name + " is missing");
+        }
+        if (coldNames.test(name)) {
+            throw new StoreException(Kind.COLD, name + " is cold");
         }
         return bytesOf(name).clone();
     }

@@ -1,0 +1,85 @@
+package io.idgraph.cluster.restore;
+
+import io.idgraph.cluster.archive.Registers;
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.control.api.Deletion;
+import io.idgraph.control.api.Deletions;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.TenantLineage;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The deletions that this cluster knew of when a restore began, and those that the restore has brought. */
+final class KnownDeletions {
+    private final LeaderContext context;
+    private Map<String, List<Deletion>> deletedHere = Map.of();
+    private final Set<Long> lineages = new HashSet<>();
+
+    KnownDeletions(LeaderContext context) {
+        this.context = context;
+        context.directory()
+                .deletions()
+                .all()
+                .forEach(one -> lineages.add(one.lineage().id()));
+    }
+
+    /** For {@link #cover}, once the catalog is current. */
+    void catchUp() {
+        deletedHere = context.directory().deletions().all().stream().collect(Collectors.groupingBy(Deletion::name));
+    }
+
+    /**
+     * This cluster may know of a deletion that has not reached this archive. It spares what was restored from the deleted
+     * tenant, as when that has moved to another cluster. A namesake's counts only if none lives on here.
+     */
+    boolean cover(Registers.Source source, Registers registers, @Nullable TenantEntry namesake) {
+        TenantLineage lineage = source.lineage();
+        return !source.isLone()
+                && (context.directory().deletions().coversLineage(lineage.id())
+                        || ((namesake == null || namesake.lineage().root() != lineage.root())
+                                && deletedHere.getOrDefault(source.name(), List.of()).stream()
+                                        .anyMatch(one -> registers.isOfSibling(one, source.name(), lineage)
+                                                && !lineage.descendsFrom(
+                                                        one.lineage().id())
+                                                && !registers.hasJudged(one, source.cluster()))));
+    }
+
+    /** So that a new tenant of a deleted name leaps here too. A restore ends no tenant that this cluster has. */
+    CompletableFuture<Void> takeFrom(Registers registers, long cluster) {
+
+        Set<Long> present = context.directory().backups().tenants().stream()
+                .map(tenant -> tenant.lineage().id())
+                .collect(Collectors.toSet());
+        Deletions deletions = context.directory().deletions();
+        List<Deletion> missing = registers.deletedFor(cluster).stream()
+                .filter(deletion -> !deletions.coversLineage(deletion.lineage().id())
+                        && !present.contains(deletion.lineage().id()))
+                .toList();
+        missing.forEach(one -> lineages.add(one.lineage().id()));
+        return missing.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : deletions.commit(missing, context.deadline()).thenAccept(_ -> {});
+    }
+
+    /** Another run may have restored it meanwhile. Once this one has its stand-in, such a run would have ended that. */
+    void requireNoNewOne(String name) {
+        Collection<Deletion> all = context.directory().deletions().all();
+        if (all.stream()
+                .anyMatch(one -> one.name().equals(name)
+                        && !lineages.contains(one.lineage().id()))) {
+            throw deletedSinceStart(name);
+        }
+    }
+
+    static ServiceException deletedSinceStart(String name) {
+        return new ServiceException(Failure.GONE, "the tenant " + name + " has been deleted since the restore began");
+    }
+}
