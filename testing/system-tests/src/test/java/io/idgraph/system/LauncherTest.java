@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
@@ -20,6 +22,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LauncherTest {
     @TempDir
     private Path release;
+
+    private final Map<String, String> environment = new HashMap<>();
+
+    @ParameterizedTest
+    @CsvSource({
+        "node --memory 1g, JAVA_TOOL_OPTIONS, UseSerialGC",
+        "status, JDK_JAVA_OPTIONS, UseParallelGC",
+        "bench, _JAVA_OPTIONS, UseZGC"
+    })
+    void aCollectorForEveryJvmIsLeftOutAndTheOtherOptionsStay(String command, String variable, String collector)
+            throws IOException {
+        environment.put(variable, "-XX:MaxJavaStackTraceDepth=77 -XX:+UseG1GC -XX:+UseGCOverheadLimit");
+
+        assertThat(flagsOf(command, ""))
+                .containsPattern(" " + collector + " += true")
+                .containsPattern(" MaxJavaStackTraceDepth += 77 ");
+    }
 
     @ParameterizedTest
     @CsvSource({
@@ -85,6 +104,7 @@ class LauncherTest {
         List<String> command = new ArrayList<>(List.of(script.toString()));
         command.addAll(List.of(arguments.split(" ", -1)));
         var launcher = new ProcessBuilder(command).redirectErrorStream(true);
+        launcher.environment().putAll(environment);
         launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
         launcher.environment().put("IDGRAPH_JAVA_OPTIONS", javaOptions + " -XX:+PrintFlagsFinal -version");
         return new String(launcher.start().getInputStream().readAllBytes(), UTF_8);
