@@ -52,7 +52,9 @@ final class Enrichment {
             TenantEntry tenant = tenantOfEvent.apply(leads.getFirst().index());
             for (int from = 0; from < leads.size(); from += LOOKUPS_PER_READ) {
                 List<Lead> some = leads.subList(from, Math.min(leads.size(), from + LOOKUPS_PER_READ));
-                reads.add(Futures.attempt(() -> read(tenant, some, part)));
+                // A refusal for the quota is an HTTP error, which only the API tells from an internal one.
+                reads.add(Futures.attempt(() -> read(tenant, some, part))
+                        .handle((_, thrown) -> thrown == null ? null : Api.errorOf(thrown)));
             }
         }
     }

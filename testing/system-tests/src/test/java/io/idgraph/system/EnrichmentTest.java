@@ -8,9 +8,15 @@ import io.idgraph.client.Event;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Keys;
 import io.idgraph.client.Profile;
+import io.idgraph.client.Quota;
 import io.idgraph.client.Request;
 import io.idgraph.client.Result;
 import io.idgraph.client.Tenant;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,6 +55,46 @@ class EnrichmentTest {
         assertThat(Run.onSharedCluster("link", "-t", "enriched", "--profiles", "login:a")
                         .out())
                 .contains(a.profileId());
+    }
+
+    @Test
+    void overTheLookupQuotaALinkIsSavedWithoutItsProfileAndIsNoInternalError() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("enriched-over-quota", Map.of());
+        tenant.setQuota(new Quota(null, 1L, null));
+        List<String> before = internalErrors();
+
+        List<Event> links = IntStream.range(0, 12)
+                .mapToObj(i -> Event.link(SEEN, "login:u" + i))
+                .toList();
+        List<Result> results = new ArrayList<>();
+        for (int i = 0; i < 5; i++) {
+            results.addAll(tenant.sendWithProfiles(links));
+            Thread.sleep(200); // Until the node asks the bucket again, so that the refusal comes late.
+        }
+
+        assertThat(results).anyMatch(result -> result.profileId() == null);
+        assertThat(tenant.info().identifiers()).isEqualTo(links.size());
+        assertThat(internalErrors()).isNotEmpty().isEqualTo(before);
+    }
+
+    private static List<String> internalErrors() throws IOException {
+        List<String> counts = new ArrayList<>();
+        for (int node = 0; node < 3; node++) {
+            URLConnection scrape = SharedCluster.cluster()
+                    .url(node)
+                    .resolve("/metrics")
+                    .toURL()
+                    .openConnection();
+            scrape.setRequestProperty(
+                    "Authorization", "Bearer " + SharedCluster.cluster().adminKey());
+            try (InputStream page = scrape.getInputStream()) {
+                new String(page.readAllBytes(), StandardCharsets.UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith("idgraph_internal_errors"))
+                        .forEach(counts::add);
+            }
+        }
+        return counts;
     }
 
     @Test
