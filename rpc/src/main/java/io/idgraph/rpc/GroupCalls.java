@@ -88,6 +88,11 @@ public final class GroupCalls {
         return call.result;
     }
 
+    /** For a caller that tries again by itself. */
+    public CompletableFuture<Void> pause() {
+        return Futures.sleep(loop, PAUSE_MILLIS_MAX);
+    }
+
     /** Calls one node until it answers. If only the direct link is broken, one of the group's nodes passes the call on. */
     public CompletableFuture<ByteReader> toNode(
             String node, int group, Method method, ByteWriter request, long deadline) {

@@ -73,7 +73,14 @@ public final class ShardWrite {
     }
 
     public void add(TenantEntry tenant, String spelling, EventBatch batch) {
-        boolean mayShare = tenant.isMeantToBeWhole() && batch.hasLinks();
+        add(tenant, spelling, batch, tenant.isMeantToBeWhole() && batch.hasLinks());
+    }
+
+    public void addQueued(TenantEntry tenant, String spelling, EventBatch batch) {
+        add(tenant, spelling, batch, false);
+    }
+
+    private void add(TenantEntry tenant, String spelling, EventBatch batch, boolean mayShare) {
         int start = add(tenant, tenant.id(), spelling, mayShare, batch.count(), batch.byteSize());
         batch.copyTo(call().array(), start);
     }

@@ -17,16 +17,22 @@ import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /**
- * Makes {@link WriteCall}s. Whatever an answer leaves open is sent again by itself, under the same ID, so the receipts
+ * Makes {@link WriteCall}s. Whatever an answer leaves open is sent again under the same ID, so the receipts
  * keep it from being saved twice.
  */
 final class EventSender {
     private static final MixedBatch.Fate[] FATES = MixedBatch.Fate.values();
+
+    /** Up to so many open parts of one answer go on alone, so that none waits for another. */
+    private static final int PARTS_ALONE_MAX = 8;
 
     private final HomeRouter router;
     private final Descriptions descriptions;
@@ -45,7 +51,7 @@ final class EventSender {
     void send(ShardWrite write, WriteCall.Terms terms, long deadline) {
         partsTogether += terms.mayLinger() ? write.parts() : 0;
         Futures.detach(ids.open(id -> {
-            new ShardCall(write, id, deadline).send(terms);
+            new ShardCall(write, id, new Doubt(), deadline).send(terms);
             return write.done();
         }));
     }
@@ -102,10 +108,15 @@ final class EventSender {
         private final ShardWrite write;
         private final RequestId id;
         private final long deadline;
-        private final Doubt doubt = new Doubt();
+        private final Doubt doubt;
         private final BitSet endsAlone = new BitSet(0);
 
-        ShardCall(ShardWrite write, RequestId id, long deadline) {
+        // The parts that the last answer has left open, by whether they may have run.
+        private final BitSet openInDoubt = new BitSet(0);
+        private final BitSet openUntouched = new BitSet(0);
+
+        ShardCall(ShardWrite write, RequestId id, Doubt doubt, long deadline) {
+            this.doubt = doubt;
             this.write = write;
             this.id = id;
             this.deadline = deadline;
@@ -118,6 +129,8 @@ final class EventSender {
                 if (error != null) {
                     callFailed(error);
                 }
+                sendAgain(openInDoubt, true, terms);
+                sendAgain(openUntouched, false, terms);
                 if (error == null && !isSettled) {
                     send(new WriteCall.Terms(0, false, true));
                 } else {
@@ -188,11 +201,44 @@ final class EventSender {
             var own = new Doubt(wasInDoubt);
             TenantEntry tenant = write.tenant(part);
             endsAlone.set(part);
-            if (own.mustTryAgainAfter(error.failure()) || error.failure() == Failure.HOME_MOVED) {
-                write.endWith(part, sendAlone(tenant, write.spelling(part), write.events(part), id, own, deadline));
+            if (own.mustTryAgainAfter(error.failure())) {
+                (own.mayHaveRun() ? openInDoubt : openUntouched).set(part);
+            } else if (error.failure() == Failure.HOME_MOVED) {
+                goOnAlone(part, own);
             } else {
                 write.endWith(part, failure(tenant, error, deadline));
             }
+        }
+
+        private void goOnAlone(int part, Doubt own) {
+            write.endWith(
+                    part, sendAlone(write.tenant(part), write.spelling(part), write.events(part), id, own, deadline));
+        }
+
+        /** A call for each of hundreds of parts would multiply the work of a leader that is late already. */
+        private void sendAgain(BitSet open, boolean inDoubt, WriteCall.Terms terms) {
+            if (open.isEmpty()) {
+                return;
+            }
+            int[] parts = open.stream().toArray();
+            open.clear();
+            if (parts.length <= PARTS_ALONE_MAX) {
+                Arrays.stream(parts).forEach(part -> goOnAlone(part, new Doubt(inDoubt)));
+                return;
+            }
+            List<EventBatch> batches =
+                    Arrays.stream(parts).mapToObj(write::events).toList();
+            var rest = new ShardWrite(write.shard(), parts.length, EventBatch.byteSize(batches));
+            List<CompletableFuture<Outcomes>> results = new ArrayList<>();
+            for (int i = 0; i < parts.length; i++) {
+                rest.addQueued(write.tenant(parts[i]), write.spelling(parts[i]), batches.get(i));
+                results.add(new CompletableFuture<>());
+                write.endWith(parts[i], results.getLast());
+            }
+            rest.onPartEnd(part -> rest.complete(part, results.get(part)));
+            var call = new ShardCall(rest, id, new Doubt(inDoubt), deadline);
+            Futures.onSuccess(
+                    groups.pause(), _ -> call.send(new WriteCall.Terms(terms.patienceMillis(), false, false)));
         }
 
         private void failOpenParts(ServiceException cause, boolean queuedToo) {

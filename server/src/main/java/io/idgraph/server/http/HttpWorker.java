@@ -24,15 +24,6 @@ final class HttpWorker {
     /** They take no lease and no turn. So they must be too few to matter to a tenant's share, or to keep newcomers out. */
     private static final int CONNECTIONS_PER_WAITING_SHORTCUT = 48;
 
-    private static final long NANOS_PER_REFUSAL = 300_000;
-
-    /** About 40 times what it takes to pass over one. */
-    private static final long NANOS_PER_REFUSED_BYTE = 40;
-
-    private static final long REFUSED_BYTES_MAX = 8 << 20;
-    private static final long REFUSAL_CREDIT_NANOS = 20_000_000;
-    private static final long REFUSAL_DELAY_NANOS_MAX = 1_000_000_000;
-
     private final EventLoop thread;
     private final List<LoopBridge> bridges;
     private final Set<HttpConnection> connections = new HashSet<>();
@@ -45,8 +36,8 @@ final class HttpWorker {
     private final int waitingShortcutsMax;
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Runnable flushAll = this::flushAll;
+    private final RefusalPace refusals = new RefusalPace(System.nanoTime());
     private long millis;
-    private long refusalsDueAt = System.nanoTime();
 
     HttpWorker(EventLoop thread, List<SystemLoop> loops, HttpLimits limits, @Nullable PollPace pace) {
         this.pace = pace;
@@ -114,19 +105,8 @@ final class HttpWorker {
         return shortcuts.get();
     }
 
-    /**
-     * How long a 413 or 429 is held back. A few go at once, but clients that ignore {@code Retry-After} must not fill the
-     * thread with their refusals, or with the bodies that it has to pass over.
-     */
     long refusalDelayNanos(Request request) {
-        long bodyBytes = request.declaredLength();
-        long now = System.nanoTime();
-        long delay = Math.clamp(refusalsDueAt - now, -REFUSAL_CREDIT_NANOS, REFUSAL_DELAY_NANOS_MAX);
-        refusalsDueAt =
-                now + delay + NANOS_PER_REFUSAL + NANOS_PER_REFUSED_BYTE * Math.min(bodyBytes, REFUSED_BYTES_MAX);
-        return delay < REFUSAL_DELAY_NANOS_MAX
-                ? delay
-                : Math.max(delay, MILLISECONDS.toNanos(request.patienceMillis()));
+        return refusals.delayNanos(request.declaredLength(), request.patienceMillis(), System.nanoTime());
     }
 
     /** Answers that are sent in a row wake a client once, and their requests are served from warm caches. */

@@ -26,6 +26,7 @@ public final class Machine {
     private double clockRate = 1;
     private final List<BooleanSupplier> afterTasks = new ArrayList<>();
     private int taskMicros = USUAL_TASK_MICROS;
+    private long spentNanos;
     private boolean powered = true;
     private boolean seesStores = true;
     private @Nullable SimulatedLoop loop;
@@ -145,6 +146,17 @@ public final class Machine {
     /** How long each task on the loop takes. */
     public void setTaskMicros(int micros) {
         taskMicros = micros;
+    }
+
+    /** Delays the loop's next task, as if the present one took that much longer. */
+    public void spendNanos(long nanos) {
+        spentNanos += nanos;
+    }
+
+    long takeSpentNanos() {
+        long nanos = spentNanos;
+        spentNanos = 0;
+        return nanos;
     }
 
     /** Runs the step after each of the loop's tasks, as another thread might, until it returns false. */

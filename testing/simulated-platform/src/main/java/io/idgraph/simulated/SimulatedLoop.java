@@ -125,7 +125,7 @@ final class SimulatedLoop implements Loop {
     private void scheduleTurn() {
         if (!turnScheduled && !paused && !ready.isEmpty()) {
             turnScheduled = true;
-            world.at(world.nanos() + machine.taskMicros() * 1_000L, this::takeTurn);
+            world.at(world.nanos() + machine.taskMicros() * 1_000L + machine.takeSpentNanos(), this::takeTurn);
         }
     }
 
