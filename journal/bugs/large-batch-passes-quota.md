@@ -11,6 +11,8 @@ A batch is saved whole, so the only way to hold the limits is to refuse it.
 The writer for one tenant used to repeat a refused batch unchanged, which would now never end. It also held back an erasure that was first in a batch of links.
 It now hands the refusal to the scheduler, which halves the batch as it does for many tenants.
 
-A new leader, or a loop that goes on alone, still forgets a debt. With batches of 7 seconds' worth and two kills, one window had 2.1 times the rate.
+A new leader, or a loop that went on alone, then still forgot a debt. With batches of 7 seconds' worth and two kills, one window had 2.1 times the rate.
+From level 2 the leader tells its followers of each debt of over 1.25 seconds. A loop that cannot reach the leader refuses batches of over 2.5 seconds' worth.
+That costs two messages for each such batch. Logging the debt was rejected, since lookups would then wait for a commit. A lost message, or a move of the home, still forgets one debt.
 
 `QuotaTest` and `EventWriterTest` have the cases.

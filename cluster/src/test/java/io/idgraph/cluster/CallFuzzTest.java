@@ -360,6 +360,10 @@ class CallFuzzTest {
                         .varint(0)
                         .bool(true));
         add(Method.ASK_ROOM, home.request());
+        add(Method.HOLD_ROOM, new ByteWriter().i64(7).varint(1_000));
+        add(
+                Method.NOTE_DEBT,
+                new ByteWriter().varint(tenant.id()).u8(0).varint(100).varint(3_000));
         add(Method.PING, new ByteWriter().u8(0));
         add(
                 Method.RELAY,

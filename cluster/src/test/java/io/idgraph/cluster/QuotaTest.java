@@ -31,7 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas and usage, on simulated time. */
 class QuotaTest {
@@ -115,9 +114,9 @@ class QuotaTest {
         assertThat(usage("shop").identifiers()).isEqualTo(1_250);
     }
 
-    @Test
-    @ExpectedToFail("a bucket's debt is in its leader's memory only")
-    void aLargeBatchIsStillOwedForAfterAnElection() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2_000, 5_000})
+    void aLargeBatchIsStillOwedForAfterAnElection(long millisLater) {
         TenantEntry shop = limited(1, new Quota(RATE, UNLIMITED, UNLIMITED));
         String leader = cluster.lastingLeaderOfHome(shop);
         String other = leader.equals("n0") ? "n1" : "n0";
@@ -125,9 +124,12 @@ class QuotaTest {
                 other, _ -> metering(other).events(shop).take(10 * RATE).thenApply(denial -> denial == null));
         boolean first = passes.getAsBoolean();
         cluster.world.machine(leader).kill();
-        cluster.world.runFor(5_000);
+        cluster.world.runFor(millisLater);
 
-        assertThat(first && passes.getAsBoolean()).isFalse();
+        assertThat(first).isTrue();
+        assertThat(passes.getAsBoolean()).isFalse();
+        cluster.world.runFor(12_000);
+        assertThat(passes.getAsBoolean()).isTrue();
     }
 
     @Test

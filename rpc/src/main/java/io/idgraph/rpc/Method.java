@@ -86,7 +86,8 @@ public enum Method {
     /** Since level 2. */
     PURGE_NODE,
     HOLD_ROOM,
-    TAKE_OVER_RESTORES;
+    TAKE_OVER_RESTORES,
+    NOTE_DEBT;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

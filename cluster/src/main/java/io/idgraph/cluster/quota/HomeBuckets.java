@@ -3,20 +3,24 @@ package io.idgraph.cluster.quota;
 import io.idgraph.cluster.quota.QuotaMessages.LeaseQuota;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The one bucket of each rate, kept by the leader of the tenant's home. Nothing is stored. */
+/** The one bucket of each rate, kept by the leader of the tenant's home. Nothing is stored, but its followers hear of long debts. */
 final class HomeBuckets {
     private static final long SWEEP_MILLIS = 10_000;
+    private static final long DEBT_MILLIS_MAX = 15_000;
 
     private final Loop loop;
     private final Directory directory;
@@ -44,22 +48,45 @@ final class HomeBuckets {
     void serve(Calls calls, Shards shards) {
         calls.serve(Method.LEASE_QUOTA, (_, in) -> {
             var call = LeaseQuota.read(in);
-            var _ = shards.leader(call.shard());
-            return CompletableFuture.completedFuture(new ByteWriter()
-                    .list(call.requests(), (request, out) -> grant(request).writeTo(out)));
+            List<String> replicas = shards.leader(call.shard()).group().voters();
+            return CompletableFuture.completedFuture(new ByteWriter().list(call.requests(), (request, out) -> {
+                TokenBucket bucket = bucketOf(request.tenant, request.rate, request.perSecond);
+                bucket.giveBack(request.unused);
+                TokenBucket.Grant grant = bucket.grant(request.ask, loop.millis());
+                long debtMillis = grant.tokens() > 0 ? bucket.longDebtMillis(loop.millis()) : 0;
+                if (debtMillis > 0 && directory.level() >= Levels.SECOND) {
+                    tellOfDebt(calls, replicas, request, debtMillis);
+                }
+                grant.writeTo(out);
+            }));
+        });
+        calls.serve(Method.NOTE_DEBT, (_, in) -> {
+            bucketOf(in.smallVarint(), in.constant(Rate.values()), in.varint())
+                    .owe(Math.min(DEBT_MILLIS_MAX, in.varint()), loop.millis());
+            return CompletableFuture.completedFuture(new ByteWriter());
         });
     }
 
-    private TokenBucket.Grant grant(Request request) {
+    private static void tellOfDebt(Calls calls, List<String> replicas, Request request, long millis) {
+        ByteWriter debt = new ByteWriter()
+                .varint(request.tenant)
+                .constant(request.rate)
+                .varint(request.perSecond)
+                .varint(millis);
+        replicas.stream()
+                .filter(node -> !node.equals(calls.localNode()))
+                .forEach(node -> Futures.detach(calls.call(node, Method.NOTE_DEBT, debt, millis)));
+    }
+
+    private TokenBucket bucketOf(int tenant, Rate rate, long perSecond) {
         if (buckets.isEmpty()) {
             loop.schedule(SWEEP_MILLIS, this::sweep);
         }
-        TenantEntry entry = directory.cachedTenant(request.tenant);
-        long known = entry == null ? Quota.UNLIMITED : request.rate.in(entry.quota());
-        TokenBucket bucket = buckets.computeIfAbsent(new Key(request.tenant, request.rate), _ -> new TokenBucket());
-        bucket.setRate(Math.max(1, known == Quota.UNLIMITED ? request.perSecond : known), loop.millis());
-        bucket.giveBack(request.unused);
-        return bucket.grant(request.ask, loop.millis());
+        TenantEntry entry = directory.cachedTenant(tenant);
+        long known = entry == null ? Quota.UNLIMITED : rate.in(entry.quota());
+        TokenBucket bucket = buckets.computeIfAbsent(new Key(tenant, rate), _ -> new TokenBucket());
+        bucket.setRate(Math.max(1, known == Quota.UNLIMITED ? perSecond : known), loop.millis());
+        return bucket;
     }
 
     private void sweep() {

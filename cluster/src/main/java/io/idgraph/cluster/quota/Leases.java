@@ -107,7 +107,17 @@ final class Leases {
             own.setRate(lease.shareAlone(loops), loop.millis());
             return own;
         });
-        lease.renewed(bucket.grant(request.ask(), loop.millis()));
+        // The home's bucket would never hear of a large batch's debt.
+        TokenBucket.Ask ask = request.ask();
+        List<Integer> small = ask.needs().stream()
+                .takeWhile(need -> need <= TokenBucket.mostWithoutLongDebt(request.perSecond()))
+                .toList();
+        TokenBucket.Grant grant =
+                bucket.grant(new TokenBucket.Ask(small, ask.spare(), ask.foundEmpty()), loop.millis());
+        lease.renewed(
+                small.size() == ask.needs().size()
+                        ? grant
+                        : new TokenBucket.Grant(grant.tokens(), Math.max(CALL_MILLIS, grant.waitMillis())));
     }
 
     private void awaitLeader(int shard) {

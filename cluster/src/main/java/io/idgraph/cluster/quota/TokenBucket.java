@@ -97,6 +97,23 @@ final class TokenBucket {
                 granted + spare, spare < ask.spare ? 1 + (long) (Math.max(0, -level(now)) * 1000 / perSecond) : 0);
     }
 
+    /** For how long it is in debt, if that is longer than small requests make it. Otherwise 0. */
+    long longDebtMillis(long now) {
+        double seconds = -level(now) / perSecond;
+        return seconds > BURST_SECONDS ? (long) (seconds * 1000) : 0;
+    }
+
+    /** Takes on another bucket's debt. */
+    void owe(long millis, long now) {
+        take(0, Math.min(level(now), -millis / 1000.0 * perSecond), now);
+        emptyAt = now + millis;
+    }
+
+    /** The most that a batch can take without a long debt. */
+    static double mostWithoutLongDebt(long perSecond) {
+        return 2 * BURST_SECONDS * perSecond;
+    }
+
     void giveBack(long unused) {
         tokens += unused;
     }

@@ -4,7 +4,7 @@ package io.idgraph.control.placement;
 enum Fill {
     /** Moves of choice go this far, and leave room to grow. A node above it sheds data. */
     AMPLE(0.85),
-    /** Above this a large tenant may be refused, so a node sheds data even if two replicas then share a zone. */
+    /** Above this a large tenant may be refused, so a node sheds data to others that may then be as full. */
     TIGHT(0.9),
     /** Moves that have to be made go this far. */
     FULL(1),
