@@ -59,6 +59,25 @@ class ArchiveLimitsTest {
     }
 
     @Test
+    void norDoesItsDeletionEndProductionsTenantUnasked() {
+        RestoreFixture drill = source.elsewhere();
+        drill.restore(ALL);
+        add(source, "shop", "bob");
+        source.store().copyTo(drill.store());
+        drill.archive();
+        ArchiveScenes.delete(drill, "shop");
+
+        RestoreFixture heir = drill.elsewhere();
+        long folder = ArchiveScenes.backups(source, service -> service.status(TimeLimit.NONE))
+                .setting()
+                .cluster();
+        assertThat(heir.failureOf(ALL)).contains("--cluster", "--yes");
+        heir.restore(new RestoreRequest(
+                RestoreFixture.URL, null, RestoreRequest.END, RestoreRequest.END, null, 0, folder, false, true));
+        assertThat(ArchiveScenes.served(heir, "shop", "bob")).isNotEmpty();
+    }
+
+    @Test
     void anHeirWhoseSourceArchivedNothingMoreIsTakenUnasked() {
         long before = add(source, "shop", "bob");
         add(source, "shop", "mistake");

@@ -87,6 +87,37 @@ class LaterRemovalsTest {
     }
 
     @Test
+    void anEarlierCopyOfTheSameNameProvesNoExpiry() {
+        TenantEntry shop = shopWithOldCookies(1, 1);
+        long early = fixture.describe(shop).position();
+        cluster.write(
+                "n0", shop, IntStream.range(1, PEOPLE).mapToObj(this::oldVisit).toArray(Event[]::new));
+        callOffSweep(shop, 300);
+        RestoreFixture target = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
+        target.restore(ArchiveScenes.shopAt(early));
+
+        TenantEntry copy = target.restore(RestoreFixture.one("shop", "copy", 0));
+
+        assertThat(identifiersOf(target, copy)).hasSameSizeAs(identifiersOf(fixture, shop));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void whatExpiredAndCameBackWithAStrangerIsNoSurvivor(int partitions) {
+        TenantEntry shop = shopWithOldCookies(partitions, 1);
+        long before = fixture.describe(shop).position();
+        turnBackupsOff();
+        expireCookiesAfter(3);
+        cluster.world.runFor(ARCHIVING_MILLIS);
+        expireCookiesAfter(30);
+        cluster.write("n0", shop, link(now, "login:stranger", "cookie:old0"));
+
+        TenantEntry copy = fixture.restore(RestoreRequest.ofOne(URL, "shop", before, "copy", 0));
+
+        assertThat(identifiersOf(fixture, copy)).containsExactly("login:0");
+    }
+
+    @Test
     void norIsOneThatWasCalledOffSinceALoneSnapshot() {
         TenantEntry shop = fixture.tenant("shop", 1);
         cluster.write(

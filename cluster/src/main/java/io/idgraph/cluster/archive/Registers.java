@@ -99,6 +99,31 @@ public final class Registers {
         return Collections.unmodifiableList(sources.getOrDefault(name, List.of()));
     }
 
+    /** As if these lineages had not been deleted. */
+    public Registers withoutDeletionsOf(Set<Long> lineages) {
+        if (!lineages.isEmpty()) {
+            byCluster.replaceAll((_, register) -> new Register(
+                    register.isLone(),
+                    register.tenants(),
+                    register.keys(),
+                    register.revoked(),
+                    register.deleted().stream()
+                            .filter(one -> !lineages.contains(one.lineage().id()))
+                            .toList()));
+            Stream.of(sources, listed, deleted).forEach(Map::clear);
+            index();
+            byCluster.forEach(this::add);
+        }
+        return this;
+    }
+
+    public List<Long> clustersWithForebear(String name, TenantLineage lineage) {
+        return lineOf(lineage).stream()
+                .filter(one -> one.name().equals(name) && one.lineage().id() != lineage.id())
+                .map(Listed::cluster)
+                .toList();
+    }
+
     /** For the heir that writes to this folder of another archive. It knows what it has done since it left this one. */
     public Registers asSeenByHeir(long heir) {
         if (heir != 0) {

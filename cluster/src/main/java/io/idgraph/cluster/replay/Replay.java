@@ -85,7 +85,9 @@ public record Replay(Loop loop, GroupCalls groups) {
         }
         return followExpiry(standIn, later, policy)
                 .thenCompose(expiry -> Sweep.over(
-                                later.witnesses(),
+                                later.witnesses().stream()
+                                        .filter(witness -> !witness.isRelative())
+                                        .toList(),
                                 1,
                                 witness -> sweep(standIn, witness.withdrawnAt(later.nowMillis()), witness.tenant()))
                         .thenCompose(_ -> removeBeyond(Horizons.NONE, standIn, later, expiry)));

@@ -23,6 +23,8 @@ import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.sweep.SweepSearch;
@@ -123,7 +125,9 @@ final class StandInSweeps {
 
         void step() {
             Futures.whenDone(
-                    log.extend(tenant -> log.find(tenant, search).thenCompose(this::withoutSurvivors)), (_, thrown) -> {
+                    log.extend(tenant -> log.inquire(tenant, search::nextStep)
+                            .thenCompose(expiries -> withoutSurvivors(expiries, tenant))),
+                    (_, thrown) -> {
                         if (thrown != null) {
                             ended.completeExceptionally(thrown);
                         } else if (search.isDone()) {
@@ -134,7 +138,7 @@ final class StandInSweeps {
                     });
         }
 
-        private CompletableFuture<EventBatch> withoutSurvivors(EventBatch expiries) {
+        private CompletableFuture<EventBatch> withoutSurvivors(EventBatch expiries, TenantReplica tenant) {
             if (request.witness() == StandIns.NO_TENANT) {
                 return CompletableFuture.completedFuture(expiries);
             }
@@ -146,7 +150,8 @@ final class StandInSweeps {
                                 .thenCompose(_ -> ServiceException.failed(
                                         Failure.UNAVAILABLE,
                                         "its source was deleted or recovered meanwhile; try again"))
-                        : Witness.withoutSurvivors(expiries, service.get(), witness);
+                        : new SweepSurvivors(service.get(), witness)
+                                .dropFrom(expiries, due -> log.inquire(tenant, reads -> reads.resolve(due, false)));
             });
         }
     }
@@ -186,14 +191,15 @@ final class StandInSweeps {
         }
 
         /** The home's shard takes no questions about an unfinished tenant, so its part is read in place. */
-        private CompletableFuture<EventBatch> find(TenantReplica tenant, SweepSearch search) {
+        private <R> CompletableFuture<R> inquire(
+                TenantReplica tenant, Function<ReadPlanner, ScatterGather<R>> inquiry) {
             HomeReplica home = tenant.ownership().require();
             var point = ReadPoint.awaiting(home.publish(home.view()));
             var here = SliceQuestions.inPlace(tenant, home);
             var elsewhere = context.questions()
                     .forReader(new Address(shard.id(), standIn.id()), point, false, context.deadline());
             return InquiryRunner.run(
-                    search.nextStep(point.planner(tenant.keys())),
+                    inquiry.apply(point.planner(tenant.keys())),
                     (to, question) -> (to == Placement.HOME || to == shard.id() ? here : elsewhere).ask(to, question));
         }
 

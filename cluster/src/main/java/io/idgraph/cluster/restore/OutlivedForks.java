@@ -8,6 +8,8 @@ import io.idgraph.cluster.archive.Fork;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.logarchive.LogObjectName;
+import io.idgraph.control.api.Deletion;
+import io.idgraph.control.api.TenantLineage;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
@@ -21,45 +23,58 @@ import java.util.concurrent.CompletableFuture;
  * source was lost before it could note a rival.
  */
 record OutlivedForks(Archive archive, Registers registers) {
-    /** Fails with {@code CONFLICT} if the latest tenant of one of the names is such a one. */
-    CompletableFuture<Void> requireNoneAmong(List<String> names) {
-        Map<Long, List<Registers.Source>> heirsByFolder = new HashMap<>();
-        for (String name : names) {
-            List<Registers.Source> sources = registers.named(name);
-            for (Registers.Source earlier : sources) {
-                if (sources.getFirst()
-                        .lineage()
-                        .ancestors()
-                        .contains(earlier.lineage().id())) {
-                    heirsByFolder
-                            .computeIfAbsent(earlier.cluster(), _ -> new ArrayList<>())
-                            .add(sources.getFirst());
-                }
+    /** The latest tenant of a name, living or deleted, and a folder of one of its forebears. */
+    record Heir(String name, long lineage, boolean isDeleted, long source) {
+        ServiceException doubt(long latest) {
+            return new ServiceException(
+                    Failure.CONFLICT,
+                    "the cluster " + ArchivePaths.number(source) + " went on archiving after another had restored "
+                            + name
+                            + " from it, so each may have events that the other lacks; choose it or "
+                            + ArchivePaths.number(latest) + " with --cluster"
+                            + (isDeleted
+                                    ? ". The other has deleted the tenant, so the first one's also needs --yes"
+                                    : ""));
+        }
+    }
+
+    CompletableFuture<List<Heir>> find() {
+        Map<Long, List<Heir>> bySource = new HashMap<>();
+        for (String name : registers.names()) {
+            note(name, registers.named(name).getFirst().lineage(), false, bySource);
+        }
+        for (Deletion deletion : registers.deletedFor(0)) {
+            if (registers.named(deletion.name()).isEmpty()) {
+                note(deletion.name(), deletion.lineage(), true, bySource);
             }
         }
+
+        List<Heir> found = new ArrayList<>();
         Map<Long, CompletableFuture<Long>> objects = new HashMap<>();
         return Fork.list(archive)
                 .thenCompose(forks -> Sweep.over(
                         forks.stream()
-                                .filter(fork -> heirsByFolder.containsKey(fork.cluster()))
+                                .filter(fork -> bySource.containsKey(fork.cluster()))
                                 .toList(),
                         fork -> objects.computeIfAbsent(fork.cluster(), folder -> LogObjectName.count(archive, folder))
                                 .thenCompose(now -> now > fork.objects()
-                                        ? requireNoneFrom(fork, heirsByFolder.getOrDefault(fork.cluster(), List.of()))
-                                        : completedFuture(null))));
+                                        ? among(bySource.getOrDefault(fork.cluster(), List.of()), fork)
+                                                .thenAccept(found::addAll)
+                                        : completedFuture(null))))
+                .thenApply(_ -> found);
     }
 
-    private CompletableFuture<Void> requireNoneFrom(Fork fork, List<Registers.Source> heirs) {
-        return fork.lineages(archive).thenAccept(beganThere -> {
-            for (Registers.Source heir : heirs) {
-                if (beganThere.test(heir.lineage().id())) {
-                    throw new ServiceException(
-                            Failure.CONFLICT,
-                            "the cluster " + ArchivePaths.number(fork.cluster()) + " went on archiving after "
-                                    + ArchivePaths.number(heir.cluster()) + " had restored " + heir.name()
-                                    + " from it, so each may have events that the other lacks; choose with --cluster");
-                }
-            }
-        });
+    private void note(String name, TenantLineage lineage, boolean isDeleted, Map<Long, List<Heir>> bySource) {
+        for (long source : registers.clustersWithForebear(name, lineage)) {
+            bySource.computeIfAbsent(source, _ -> new ArrayList<>())
+                    .add(new Heir(name, lineage.id(), isDeleted, source));
+        }
+    }
+
+    private CompletableFuture<List<Heir>> among(List<Heir> heirs, Fork fork) {
+        return fork.lineages(archive)
+                .thenApply(beganThere -> heirs.stream()
+                        .filter(heir -> beganThere.test(heir.lineage()))
+                        .toList());
     }
 }

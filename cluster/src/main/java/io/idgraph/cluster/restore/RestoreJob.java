@@ -70,6 +70,10 @@ final class RestoreJob {
     private final List<RestoreProgress.Result> results = new ArrayList<>();
     private final SortedMap<Long, ArchivedLog> logs = new TreeMap<>();
     private final Set<String> takenOver = new HashSet<>();
+
+    /** The lineages that the operator takes for a drill's, so that their deletions do not count. */
+    private final Set<Long> drills = new HashSet<>();
+
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
     /** The clusters from whose folders earlier runs have restored tenants. */
@@ -88,17 +92,16 @@ final class RestoreJob {
         deletions = new KnownDeletions(context);
         begunMillis = context.directory().roughMillis();
         patience = new Patience(context.loop(), PATIENCE_MILLIS);
-        fresh = new FreshRegisters(() -> patience.with(() -> Registers.read(archive))
-                .thenCompose(
-                        registers -> takeRevocations(registers).thenApply(_ -> registers.asSeenByHeir(ownFolder()))));
+        fresh = new FreshRegisters(() -> readRegisters()
+                .thenCompose(registers -> takeRevocations(registers).thenApply(_ -> registers)));
     }
 
     /** @param onNames is told which tenants it is going to make */
     void start(Consumer<List<String>> onNames) {
         CompletableFuture<Void> run = patience.with(() -> context.directory().refresh(context.deadline()))
                 .thenCompose(_ -> new Patience(context.loop(), FIRST_PATIENCE_MILLIS).with(archive::clusters))
-                .thenCompose(_ -> patience.with(() -> Registers.read(archive)))
-                .thenApply(registers -> registers.asSeenByHeir(ownFolder()))
+                .thenCompose(_ -> readRegisters())
+                .thenCompose(this::settleForks)
                 .thenCompose(registers -> findOrigins(registers)
                         .thenRun(() -> requireConsent(registers))
                         .thenRun(() -> onNames.accept(List.copyOf(tenants.keySet())))
@@ -161,6 +164,31 @@ final class RestoreJob {
                 List.copyOf(results.subList(from, to)));
     }
 
+    private CompletableFuture<Registers> readRegisters() {
+        return patience.with(() -> Registers.read(archive))
+                .thenApply(registers -> registers.asSeenByHeir(ownFolder()).withoutDeletionsOf(drills));
+    }
+
+    private CompletableFuture<Registers> settleForks(Registers registers) {
+        Set<String> present = context.directory().backups().tenants().stream()
+                .map(TenantEntry::name)
+                .collect(Collectors.toSet());
+        return patience.with(new OutlivedForks(archive, registers)::find).thenApply(heirs -> {
+            for (OutlivedForks.Heir heir : heirs) {
+                boolean isWanted = heir.name().equals(Objects.requireNonNullElse(request.tenant(), heir.name()))
+                        && !present.contains(Objects.requireNonNullElse(request.as(), heir.name()))
+                        && !context.directory().deletions().coversLineage(heir.lineage());
+                if (isWanted && request.cluster() == 0) {
+                    throw heir.doubt(registers.latestWithKeys().orElse(0));
+                }
+                if (isWanted && heir.isDeleted() && request.cluster() == heir.source() && request.acceptsLoss()) {
+                    drills.add(heir.lineage());
+                }
+            }
+            return registers.withoutDeletionsOf(drills);
+        });
+    }
+
     private CompletableFuture<Void> findOrigins(Registers registers) {
         if (registers.isEmpty()) {
             throw new ServiceException(Failure.NOT_FOUND, "there is no archive or snapshot at " + archive.url());
@@ -180,15 +208,10 @@ final class RestoreJob {
         Map<String, TenantEntry> present = context.directory().backups().tenants().stream()
                 .collect(Collectors.toMap(TenantEntry::name, Function.identity()));
         deletions.catchUp();
-        List<String> unchosen = names.stream()
-                .filter(source -> request.cluster() == 0
-                        && !present.containsKey(Objects.requireNonNullElse(request.as(), source)))
-                .toList();
-        return patience.with(() -> new OutlivedForks(archive, registers).requireNoneAmong(unchosen))
-                .thenCompose(_ -> Sweep.over(names, READS_AT_ONCE, source -> {
-                    String name = Objects.requireNonNullElse(request.as(), source);
-                    return noting(name, () -> findOrigin(registers, source, name, present));
-                }));
+        return Sweep.over(names, READS_AT_ONCE, source -> {
+            String name = Objects.requireNonNullElse(request.as(), source);
+            return noting(name, () -> findOrigin(registers, source, name, present));
+        });
     }
 
     private CompletableFuture<?> findOrigin(

@@ -11,6 +11,7 @@ import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.replay.Replay;
 import io.idgraph.cluster.replay.Witness;
 import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.ServiceException;
@@ -25,7 +26,10 @@ record Witnesses(RestoreJob.Tools tools, Patience patience, Origin origin) {
     /** None if it is set aside or lost. */
     CompletableFuture<Optional<Witness>> live(TenantEntry tenant) {
         return patience.with(() -> tools.service().get().describe(tenant))
-                .thenApply(info -> Optional.of(new Witness(tenant.id(), info.horizons(), info.policy())))
+                .thenApply(info -> Optional.of(new Witness(
+                        tenant.lineage().id() == origin.base().lineage().id() ? tenant.id() : StandIns.NO_TENANT,
+                        info.horizons(),
+                        info.policy())))
                 .exceptionallyCompose(
                         thrown -> switch (ServiceException.of(thrown).failure()) {
                             case SET_ASIDE, UNKNOWN_TENANT, GONE -> completedFuture(Optional.empty());
@@ -81,6 +85,10 @@ record Witnesses(RestoreJob.Tools tools, Patience patience, Origin origin) {
                                                 .thenApply(page -> new Witness(
                                                         made.id(), page.bars().horizons(), end.policy())))))
                 .thenApply(witness -> {
+                    if (last.base().lineage().id() != origin.base().lineage().id()) {
+                        build.giveUp();
+                        return witness.asRelative();
+                    }
                     if (witness.withdrawnAt(tools.context().directory().roughMillis())
                             .isEmpty()) {
                         build.giveUp();
