@@ -11,5 +11,7 @@ that died then, which must be restored unasked. While the cluster runs, `verify`
 **An upload lands after `archive_purged_to` has passed its values.** A request without an answer was lost, or is still on
 its way. The field must rise in the first case and not in the second. This one could be fixed by making the late upload
 harmless. Names without nonces and a tombstone for each would do it, but those could never be deleted: 17,000 a day for
-each shard. Encrypting the log with keys that pruning destroys would too, and is a new archive format. Until then the late
+each shard. Encrypting the log with keys that pruning destroys would too, and is a new archive format. Tombstones only for
+uploads without an answer would be few, but a successor would need each name committed beforehand, and a duplicate of an
+answered request would still pass. None was built. A [leader that wakes](bugs/sleeping-leader-uploads-purged-values.md) no longer begins such an upload. A late
 object goes with the next pass of the pruner that reaches its date.

@@ -18,7 +18,7 @@ has as `succeeded`. A running cluster deletes that mark, since only a drill can 
 | Letting an heir write `closed` | A drill would mark production's folder for ever |
 
 **Left.** An archive that fails and is abandoned has the same bytes as one that fails just before its cluster is lost, so
-no reader can tell them apart. If the node that abandoned it restarts before it returns, the operator must mark it, as the
+no reader can tell them apart. From level 2 the catalog [remembers it](former-archive-seems-purged.md). If the cluster never reaches it again, the operator must mark it, as the
 refusal says. `backup set` at the same URL needs `--abandon` only in an empty directory, and a restored cluster never.
 
 **Cost.** Leaving a full or unreachable archive takes a flag.
