@@ -117,9 +117,9 @@ public final class Registers {
         return this;
     }
 
-    public List<Long> clustersWithForebear(String name, TenantLineage lineage) {
+    public List<Long> clustersWithLineOf(String name, TenantLineage lineage) {
         return lineOf(lineage).stream()
-                .filter(one -> one.name().equals(name) && one.lineage().id() != lineage.id())
+                .filter(one -> one.name().equals(name))
                 .map(Listed::cluster)
                 .toList();
     }

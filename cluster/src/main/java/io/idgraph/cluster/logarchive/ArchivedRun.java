@@ -88,7 +88,7 @@ public final class ArchivedRun implements LogSource {
         return legs.isEmpty() ? 0 : legs.getLast().piece().millis();
     }
 
-    ArchivedRun endedBy(String damage) {
+    public ArchivedRun endedBy(String damage) {
         return new ArchivedRun(start, legs, highest, flaw == null ? damage : flaw + "; " + damage);
     }
 

@@ -4,48 +4,53 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.cluster.archive.Eras;
 import io.idgraph.cluster.archive.Fork;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.logarchive.LogObjectName;
+import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.TenantLineage;
-import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Finds the tenants whose source went on archiving after they were restored from it. Those may be a drill's, though the
  * source was lost before it could note a rival.
  */
-record OutlivedForks(Archive archive, Registers registers) {
-    /** The latest tenant of a name, living or deleted, and a folder of one of its forebears. */
-    record Heir(String name, long lineage, boolean isDeleted, long source) {
-        ServiceException doubt(long latest) {
-            return new ServiceException(
-                    Failure.CONFLICT,
-                    "the cluster " + ArchivePaths.number(source) + " went on archiving after another had restored "
-                            + name
-                            + " from it, so each may have events that the other lacks; choose it or "
-                            + ArchivePaths.number(latest) + " with --cluster"
-                            + (isDeleted
-                                    ? ". The other has deleted the tenant, so the first one's also needs --yes"
-                                    : ""));
+public record OutlivedForks(Archive archive, Registers registers) {
+    /**
+     * The latest tenant of a name, and an earlier folder that it comes from.
+     *
+     * @param cluster its own folder, or 0 if it has been deleted
+     */
+    public record Heir(String name, long lineage, long cluster, long source) {
+        boolean isDeleted() {
+            return cluster == 0;
+        }
+
+        public String doubt() {
+            return "the cluster " + ArchivePaths.number(source) + " went on archiving after "
+                    + (isDeleted() ? "another" : ArchivePaths.number(cluster)) + " had restored " + name
+                    + " from it, so each may have events that the other lacks";
         }
     }
 
-    CompletableFuture<List<Heir>> find() {
+    public CompletableFuture<List<Heir>> find(Predicate<String> names) {
         Map<Long, List<Heir>> bySource = new HashMap<>();
-        for (String name : registers.names()) {
-            note(name, registers.named(name).getFirst().lineage(), false, bySource);
+        for (String name : registers.names().stream().filter(names).toList()) {
+            Registers.Source latest = registers.named(name).getFirst();
+            note(name, latest.lineage(), latest.cluster(), bySource);
         }
         for (Deletion deletion : registers.deletedFor(0)) {
-            if (registers.named(deletion.name()).isEmpty()) {
-                note(deletion.name(), deletion.lineage(), true, bySource);
+            if (names.test(deletion.name()) && registers.named(deletion.name()).isEmpty()) {
+                note(deletion.name(), deletion.lineage(), 0, bySource);
             }
         }
 
@@ -58,23 +63,47 @@ record OutlivedForks(Archive archive, Registers registers) {
                                 .toList(),
                         fork -> objects.computeIfAbsent(fork.cluster(), folder -> LogObjectName.count(archive, folder))
                                 .thenCompose(now -> now > fork.objects()
-                                        ? among(bySource.getOrDefault(fork.cluster(), List.of()), fork)
-                                                .thenAccept(found::addAll)
+                                        ? collect(bySource.getOrDefault(fork.cluster(), List.of()), fork, found)
                                         : completedFuture(null))))
                 .thenApply(_ -> found);
     }
 
-    private void note(String name, TenantLineage lineage, boolean isDeleted, Map<Long, List<Heir>> bySource) {
-        for (long source : registers.clustersWithForebear(name, lineage)) {
-            bySource.computeIfAbsent(source, _ -> new ArrayList<>())
-                    .add(new Heir(name, lineage.id(), isDeleted, source));
-        }
+    private void note(String name, TenantLineage lineage, long cluster, Map<Long, List<Heir>> bySource) {
+        registers.clustersWithLineOf(name, lineage).stream()
+                .filter(source -> source != cluster)
+                .forEach(source -> bySource.computeIfAbsent(source, _ -> new ArrayList<>())
+                        .add(new Heir(name, lineage.id(), cluster, source)));
     }
 
-    private CompletableFuture<List<Heir>> among(List<Heir> heirs, Fork fork) {
+    private CompletableFuture<Void> collect(List<Heir> heirs, Fork fork, List<Heir> found) {
         return fork.lineages(archive)
-                .thenApply(beganThere -> heirs.stream()
-                        .filter(heir -> beganThere.test(heir.lineage()))
-                        .toList());
+                .thenCompose(beganThere -> Sweep.over(
+                        heirs,
+                        heir -> (registers.lists(new TenantFolder(heir.source(), heir.lineage()))
+                                        ? hasLeaptTo(fork, heir)
+                                        : completedFuture(beganThere.test(heir.lineage())))
+                                .thenAccept(isFromFork -> {
+                                    if (isFromFork) {
+                                        found.add(heir);
+                                    }
+                                })));
+    }
+
+    /** A cold restore keeps the lineages, so only its era tells its tenants from those of another. */
+    private CompletableFuture<Boolean> hasLeaptTo(Fork fork, Heir heir) {
+        if (heir.isDeleted()) {
+            return completedFuture(false);
+        }
+        return archive.snapshots(heir.cluster(), heir.lineage()).thenCompose(listing -> {
+            if (listing.saved().isEmpty()) {
+                return completedFuture(false);
+            }
+            CompletableFuture<SnapshotManifest> oldest =
+                    SnapshotManifest.fetch(archive, listing.saved().getFirst());
+            return Archive.flawIn(oldest).thenApply(flaw -> {
+                long past = flaw.isPresent() ? -1 : oldest.join().head().era() - fork.era();
+                return past >= 0 && past < Eras.MARGIN;
+            });
+        });
     }
 }

@@ -173,20 +173,33 @@ final class RestoreJob {
         Set<String> present = context.directory().backups().tenants().stream()
                 .map(TenantEntry::name)
                 .collect(Collectors.toSet());
-        return patience.with(new OutlivedForks(archive, registers)::find).thenApply(heirs -> {
-            for (OutlivedForks.Heir heir : heirs) {
-                boolean isWanted = heir.name().equals(Objects.requireNonNullElse(request.tenant(), heir.name()))
-                        && !present.contains(Objects.requireNonNullElse(request.as(), heir.name()))
-                        && !context.directory().deletions().coversLineage(heir.lineage());
-                if (isWanted && request.cluster() == 0) {
-                    throw heir.doubt(registers.latestWithKeys().orElse(0));
-                }
-                if (isWanted && heir.isDeleted() && request.cluster() == heir.source() && request.acceptsLoss()) {
-                    drills.add(heir.lineage());
-                }
-            }
-            return registers.withoutDeletionsOf(drills);
-        });
+        return patience.with(() -> new OutlivedForks(archive, registers)
+                        .find(name -> name.equals(Objects.requireNonNullElse(request.tenant(), name))
+                                && !present.contains(Objects.requireNonNullElse(request.as(), name))))
+                .thenApply(heirs -> {
+                    for (OutlivedForks.Heir heir : heirs) {
+                        boolean isWanted = !context.directory().deletions().coversLineage(heir.lineage());
+                        if (isWanted && request.cluster() == 0) {
+                            throw new ServiceException(
+                                    Failure.CONFLICT,
+                                    heir.doubt() + "; choose with --cluster"
+                                            + (heir.isDeleted()
+                                                    ? ". The latest is "
+                                                            + ArchivePaths.number(registers
+                                                                    .latestWithKeys()
+                                                                    .orElse(0))
+                                                            + ". It has deleted the tenant, so the first one's also needs --yes"
+                                                    : ""));
+                        }
+                        if (isWanted
+                                && heir.isDeleted()
+                                && request.cluster() == heir.source()
+                                && request.acceptsLoss()) {
+                            drills.add(heir.lineage());
+                        }
+                    }
+                    return registers.withoutDeletionsOf(drills);
+                });
     }
 
     private CompletableFuture<Void> findOrigins(Registers registers) {
