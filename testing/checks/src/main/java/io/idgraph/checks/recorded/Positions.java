@@ -106,7 +106,10 @@ final class Positions {
                     Answers.list(items, Answers::logEntry).equals(stretch),
                     () -> call + ", not " + stretch);
         } else {
-            recording.history.add(new ChangePage(call.after(), Answers.list(items, Answers::change)));
+            var page = new ChangePage(call.after(), Answers.list(items, Answers::change));
+            recording.history.add(page);
+            long last = page.changes().getLast().position();
+            recording.require(Promise.PREFIX, changed.contains(last), () -> "the feed has lost its change at " + last);
         }
     }
 }
