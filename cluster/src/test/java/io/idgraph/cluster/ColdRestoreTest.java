@@ -82,6 +82,17 @@ class ColdRestoreTest extends ColdRestoreFixture {
     }
 
     @Test
+    void soDoesTheLossOfTheNewest() {
+        List<String> newest = objectsOf("/log/", () -> archiveLink("login:eve"));
+        cluster.world.runFor(15_000);
+        stopAndDamage(List.of());
+        newest.forEach(archive.store()::lose);
+        restoreBackup();
+
+        assertThatThrownBy(() -> recover("shop", EXACT)).hasMessageContaining("lacks the newest");
+    }
+
+    @Test
     void damageThatASnapshotCoversNeedsNone() {
         List<String> damaged = objectsOf("/log/", () -> archiveLink("login:eve"));
         archive.snapshotAll();

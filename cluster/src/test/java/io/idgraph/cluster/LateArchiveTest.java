@@ -13,6 +13,8 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Drive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cold restores of copies that do not name the archive, or the folder, which has the rest of their history. */
 class LateArchiveTest extends ColdRestoreFixture {
@@ -53,14 +55,81 @@ class LateArchiveTest extends ColdRestoreFixture {
     }
 
     @Test
-    void aRecoveryKnowsOfTheDeletionThoughTheOldArchiveWasSetFirst() {
+    void theDeletionHoldsThoughTheOldArchiveWasSetFirst() {
         setArchive("/other");
         delete(archive, "shop");
         restoreBackup();
         setArchive(ARCHIVE);
         setArchive("/other");
 
+        assertThat(archive.exists("shop")).isFalse();
+    }
+
+    @Test
+    void aDeletedTenantThatHasServedSinceIsOnlySetAside() {
+        restoreFromBeforeArchive(() -> delete(archive, "shop"));
+        long since = write(original, "login:since");
+        setArchive(ARCHIVE);
+
+        assertAdaIsNotServed();
         assertThatThrownBy(() -> recover("shop", WITH_LOSS)).hasMessageContaining("has the tenant's deletion");
+        assertThat(cluster.call("n0", service -> service.remains(original)).values())
+                .contains(since);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherASecondMarkNorAWrongUrlHidesTheArchive(boolean marksAgain) {
+        restoreFromBeforeArchive(this::archiveErasureOfAda);
+        archiveLink("login:since");
+        if (marksAgain) {
+            restore(backUp());
+            awaitCensus();
+        } else {
+            setArchive("/typo");
+        }
+        setArchive(ARCHIVE);
+
+        assertAdaIsNotServed();
+    }
+
+    @Test
+    void itsOwnLoneSnapshotIsNoOtherHistory() {
+        restoreFromBeforeArchive(() -> {});
+        archive.store().names().forEach(archive.store()::lose);
+        archiveLink("login:since");
+        archive.loneSnapshot(original);
+        archiveLink("login:last");
+        setArchive(ARCHIVE);
+
+        assertThat(has("shop", "login:last")).isTrue();
+    }
+
+    @Test
+    void theKeptCopyLacksThoseWhomTheOtherHistoryErased() {
+        restoreFromBeforeArchive(this::archiveErasureOfAda);
+        archiveLink("login:since");
+        setArchive(ARCHIVE);
+        String copy = recover("shop", WITH_LOSS).keptAs();
+
+        recover(copy, EXACT);
+
+        assertThat(has(copy, "login:ada")).isFalse();
+    }
+
+    @Test
+    void anErasureSinceTheRestoreHoldsThoughTheOtherHistoryHasHigherPositions() {
+        restoreFromBeforeArchive(() -> archiveLink("login:eve"));
+        archiveErasureOfAda();
+        RestoreFixture other = archive.elsewhere();
+        other.restore(RestoreFixture.one("shop", "shop", 0));
+        other.archive();
+        other.store().copyTo(archive.store());
+        setArchive(ARCHIVE);
+
+        recover("shop", WITH_LOSS);
+
+        assertThat(has("shop", "login:ada")).isFalse();
     }
 
     @Test

@@ -80,7 +80,7 @@ public record OwnFolders(
         long first = ownClusters.isEmpty() ? Long.MAX_VALUE : ownClusters.getLast();
         return namesakesOf(tenant)
                 .filter(source -> source.lineage().descendsFrom(lineage.id())
-                        || ((hasGoneBack && isWriting ? mayFollowBackup(source.cluster()) : source.cluster() > first)
+                        || (((hasGoneBack && isWriting) ? mayFollowBackup(source.cluster()) : source.cluster() > first)
                                 && !lineage.descendsFrom(source.lineage().id())))
                 .toList();
     }
@@ -100,11 +100,13 @@ public record OwnFolders(
                         .filter(source -> source.folder().equals(folder)));
     }
 
-    public static boolean hasDeletedAny(Registers registers, long own, List<TenantEntry> tenants) {
-        Set<Long> lineages =
-                tenants.stream().map(tenant -> tenant.lineage().id()).collect(Collectors.toSet());
-        return registers.deletionsFor(own, tenants).stream()
-                .anyMatch(deletion -> lineages.contains(deletion.lineage().id()));
+    public static List<TenantEntry> deletedAmong(Registers registers, long own, List<TenantEntry> tenants) {
+        Set<Long> lineages = registers.deletionsFor(own, tenants).stream()
+                .map(deletion -> deletion.lineage().id())
+                .collect(Collectors.toSet());
+        return tenants.stream()
+                .filter(tenant -> lineages.contains(tenant.lineage().id()))
+                .toList();
     }
 
     /** Those of a drill do not count. */

@@ -10,6 +10,7 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.backup.BackupMessages.CheckArchive;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -93,13 +94,22 @@ final class ArchiveSetup {
     /** Whether the archive knows a cluster that has gone back, and is not the one that its census has read. */
     private CompletableFuture<Boolean> needsCensus(BackupSetting old, BackupSetting next) {
         BackupCatalog catalog = context.catalog();
-        boolean wasRead = old.url().equals(next.url()) && old.wasWritten();
-        return !next.writes() || wasRead || !catalog.awaitsArchive()
-                ? completedFuture(false)
-                : Registers.read(context.archives().open(next.url()))
-                        .thenApply(registers ->
-                                !Leaving.forebears(registers, catalog).isEmpty()
-                                        || OwnFolders.hasDeletedAny(registers, next.cluster(), catalog.tenants()));
+        boolean isFirst = catalog.awaitsArchive();
+        boolean wasRead = old.url().equals(next.url()) && (old.wasWritten() || old.writes());
+        if (!next.writes()
+                || wasRead
+                || context.directory().lossSeconds() == 0
+                || context.directory().level() < Levels.SECOND) {
+            return completedFuture(false);
+        }
+        return Registers.read(context.archives().open(next.url())).thenApply(registers -> {
+            List<Long> forebears = Leaving.forebears(registers, catalog);
+            // A folder that this cluster wrote since its restore has been marked as left.
+            return forebears.isEmpty()
+                    ? !OwnFolders.deletedAmong(registers, next.cluster(), catalog.tenants())
+                            .isEmpty()
+                    : isFirst || !registers.wasLeft(forebears.getLast());
+        });
     }
 
     private <T> CompletableFuture<T> inTime(String url, CompletableFuture<T> answer, long deadline) {

@@ -20,11 +20,13 @@ import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
+import io.idgraph.control.api.Verdict;
 import io.idgraph.platform.Loop;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -101,14 +103,21 @@ final class CensusArchive {
         });
     }
 
-    /** Has the directory take the archive's deletions. Any that ends a tenant begins the census again. */
-    CompletableFuture<Void> applyDeletions(OpenCensus census) {
+    /** Has the directory take the archive's deletions. Any that ends a tenant begins the census again. One that has served since is only set aside. */
+    CompletableFuture<Void> applyDeletions(OpenCensus census, boolean hasServed) {
         if (!census.coversAll() || !backups.setting().hasArchive()) {
             return CompletableFuture.completedFuture(null);
         }
         long own = backups.ownClusters().stream().findFirst().orElse(0L);
         return Registers.read(archives.open(backups.setting().url())).thenCompose(registers -> {
+            Set<Long> spared = backups.tenants().stream()
+                    .filter(tenant -> hasServed
+                            && Objects.requireNonNullElse(censuses.verdictOn(tenant.id()), Verdict.NONE)
+                                    .isSound())
+                    .map(tenant -> tenant.lineage().id())
+                    .collect(Collectors.toSet());
             List<Deletion> missing = registers.deletionsFor(own, backups.tenants()).stream()
+                    .filter(deletion -> !spared.contains(deletion.lineage().id()))
                     .filter(deletion ->
                             !deletions.coversLineage(deletion.lineage().id()))
                     .toList();
@@ -139,15 +148,22 @@ final class CensusArchive {
     /** Only a cluster that has gone back whole can lack what other folders have. */
     private CompletableFuture<Map<Integer, Reach>> inAllFolders(
             OpenCensus census, List<ShardReport> reports, List<Case> tenants) {
+        boolean hasServed = ShardReport.areAllOpen(reports);
         return OwnFolders.read(archives, backups)
                 .thenCompose(folders -> new ReachSearch(
                                 folders.archive(),
                                 census,
                                 reports,
-                                ShardReport.areAllOpen(reports) ? _ -> Optional.empty() : folders::doubtAfterBackup)
+                                hasServed ? _ -> Optional.empty() : folders::doubtAfterBackup)
                         .find(tenants.stream()
                                 .map(tenant -> soughtIn(folders, tenant))
-                                .toList()));
+                                .toList())
+                        .thenApply(found -> {
+                            OwnFolders.deletedAmong(folders.registers(), folders.own(), backups.tenants())
+                                    .forEach(tenant ->
+                                            found.put(tenant.id(), new Reach(0, "the archive has its deletion")));
+                            return found;
+                        }));
     }
 
     private Sought soughtIn(OwnFolders folders, Case tenant) {

@@ -96,7 +96,10 @@ public final class CensusTaker {
                         .thenApply(ShardReport::read))
                 .toList();
         return Futures.all(asked)
-                .thenCompose(_ -> archive.applyDeletions(census))
+                .thenCompose(_ -> archive.applyDeletions(
+                        census,
+                        ShardReport.areAllOpen(
+                                asked.stream().map(CompletableFuture::join).toList())))
                 .thenCompose(_ -> directory.refresh(context.deadline()))
                 .thenCompose(_ -> judge(
                         census, asked.stream().map(CompletableFuture::join).toList()));
@@ -121,7 +124,7 @@ public final class CensusTaker {
                 ref -> directory.isReplaced(ref.id(), ref.seed()),
                 ref -> directory.deletions().covers(ref.id(), ref.seed()));
         return archive.reaches(census, reports, tally.mayHaveLostEntries())
-                .thenApply(reaches -> tally.rulings(reaches, censuses::verdictOn))
+                .thenApply(reaches -> tally.rulings(reaches, censuses::verdictOn, directory.lossSeconds()))
                 .thenCompose(rulings -> {
                     Set<Part> before = foundBefore;
                     foundBefore = rulings.stream()
@@ -141,7 +144,7 @@ public final class CensusTaker {
                 .thenCompose(_ -> census.coversAll()
                         ? archive.restoreAccess(findings, ShardReport.areAllOpen(reports))
                         : CompletableFuture.completedFuture(false))
-                .thenCompose(revoked -> (census.coversAll()
+                .thenCompose(revoked -> (census.coversAll() && !ShardReport.areAllOpen(reports)
                                 ? archive.claimEra(eraOnRecord(reports, findings), censuses.listed())
                                 : CompletableFuture.completedFuture(0L))
                         .thenApply(era ->

@@ -1,7 +1,10 @@
 package io.idgraph.cluster.census;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedBars;
+import io.idgraph.cluster.archive.ArchivedExtent;
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.archive.TenantFolder;
@@ -18,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds each tenant's {@link Reach}: in its snapshots and removals, and in what the shards have forgotten archiving. */
 final class ReachSearch {
@@ -67,12 +71,38 @@ final class ReachSearch {
         Map<Integer, Long> objectsKnown = reports.stream()
                 .filter(report -> report.archivedUnder() == cluster)
                 .collect(Collectors.toMap(ShardReport::shard, ShardReport::objectsArchived));
-        return LogObjectName.shards(archive, cluster)
-                .thenCompose(shards -> Sweep.over(
-                        shards.stream().filter(census::covers).toList(),
-                        1,
-                        shard -> LogObjectName.list(archive, cluster, shard)
-                                .thenCompose(names -> readLog(names, objectsKnown.getOrDefault(shard, 0L)))));
+        return extentOf(cluster)
+                .thenCompose(extent -> LogObjectName.shards(archive, cluster)
+                        .thenCompose(shards -> Sweep.over(
+                                Stream.concat(shards.stream(), extent.objects().keySet().stream())
+                                        .distinct()
+                                        .filter(census::covers)
+                                        .toList(),
+                                1,
+                                shard -> LogObjectName.list(archive, cluster, shard)
+                                        .thenCompose(names -> {
+                                            long first = objectsKnown.getOrDefault(shard, 0L);
+                                            long written = extent.objectsOf(shard);
+                                            if (written > first
+                                                    && names.stream()
+                                                            .noneMatch(name -> name.sequence() >= written - 1)) {
+                                                holes.add(new Hole(
+                                                        cluster,
+                                                        shard,
+                                                        written - 1,
+                                                        "the archive " + archive.url() + " lacks the newest objects in "
+                                                                + ArchivePaths.log(cluster, shard)));
+                                            }
+                                            return readLog(names, first);
+                                        }))));
+    }
+
+    private CompletableFuture<LogExtent> extentOf(long cluster) {
+        CompletableFuture<ArchivedExtent.Ends> reading = new ArchivedExtent(archive, cluster).fetch();
+        return Archive.flawIn(reading).thenApply(flaw -> {
+            flaw.ifPresent(cause -> holes.add(new Hole(cluster, 0, Long.MAX_VALUE, cause)));
+            return flaw.isEmpty() ? reading.join().log() : LogExtent.UNKNOWN;
+        });
     }
 
     private CompletableFuture<Void> readLog(List<LogObjectName> names, long first) {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.census;
 
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.OpenCensus;
@@ -74,12 +75,20 @@ final class Tally {
         return judged.stream().filter(Case::mayHaveLostEntries).toList();
     }
 
-    /** @param archived by tenant */
-    List<Ruling> rulings(Map<Integer, Reach> archived, IntFunction<@Nullable Verdict> earlier) {
+    /**
+     * @param archived by tenant
+     * @param restoredEra from which on the archive may have what the cluster itself put there since its restore
+     */
+    List<Ruling> rulings(Map<Integer, Reach> archived, IntFunction<@Nullable Verdict> earlier, long restoredEra) {
         List<Ruling> rulings = new ArrayList<>();
-        judged.forEach(tenant -> rulings.add(tenant.rule(
-                archived.getOrDefault(tenant.tenant().id(), Reach.NONE),
-                hasServed ? earlier.apply(tenant.tenant().id()) : null)));
+        for (Case tenant : judged) {
+            Reach reach = archived.getOrDefault(tenant.tenant().id(), Reach.NONE);
+            Verdict atRestore = hasServed ? earlier.apply(tenant.tenant().id()) : null;
+            // One that was ahead of the clocks has leapt past its own era.
+            boolean mayHaveForked = atRestore != null
+                    && Leap.eraOf(reach.position()) < Math.max(restoredEra, Leap.eraOf(atRestore.position()) + 1);
+            rulings.add(tenant.rule(reach, mayHaveForked ? atRestore : null));
+        }
         Set<Long> unsoundSeeds = rulings.stream()
                 .map(Ruling::finding)
                 .filter(finding -> !finding.verdict().isSound())

@@ -56,10 +56,12 @@ record ArchiveFindings(
 
     /** The cluster may have been given this archive after its last census. */
     private static CompletableFuture<Void> takeRemovals(LeaderContext context, OwnFolders folders, TenantEntry tenant) {
-        if (OwnFolders.hasDeletedAny(folders.registers(), folders.own(), List.of(tenant))) {
+        if (!OwnFolders.deletedAmong(folders.registers(), folders.own(), List.of(tenant))
+                .isEmpty()) {
             return ServiceException.failed(
                     Failure.CONFLICT,
-                    "the archive " + folders.archive().url() + " has the tenant's deletion, so delete it here too");
+                    "the archive " + folders.archive().url()
+                            + " has the tenant's deletion. Save what it got since with log, and delete it here too");
         }
         return context.directory().backups().revoke(folders.revoked(), context.deadline());
     }

@@ -11,6 +11,7 @@ import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.BarsPage;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Verdict;
 import io.idgraph.graph.state.Bars;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,8 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
 
     CompletableFuture<LaterBars> after(long position, @Nullable HomeRemains home, boolean acceptsLoss) {
         long after = keptOf(position, home);
+        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
+        boolean isForked = verdict != null && verdict.isForked();
         var archivedTo = new LongSummaryStatistics();
         List<LaterBars.Source> sources = new ArrayList<>();
         return patience.with(this::folders)
@@ -48,7 +51,7 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         folder -> patience.with(folder::lastPosition).thenAccept(last -> {
                             sources.add(
                                     acceptsLoss
-                                            ? (since, taker) -> folder.forEachLeft(since, taker)
+                                            ? (since, taker) -> folder.forEachLeft(isForked ? 0 : since, taker)
                                                     .thenAccept(_ -> {})
                                             : folder::forEach);
                             archivedTo.accept(last);
@@ -58,10 +61,9 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         boolean isBehind = archivedTo.getMax() > home.certainPosition();
                         sources.add(
                                 isBehind ? 0 : sources.size(),
-                                (since, taker) -> fromHome(() -> new Address(home.shard(), tenant.id()), since, taker));
+                                (_, taker) -> fromHome(() -> new Address(home.shard(), tenant.id()), taker));
                     }
-                    successors()
-                            .forEach(next -> sources.add((since, taker) -> fromHome(() -> homeOf(next), since, taker)));
+                    successors().forEach(next -> sources.add((_, taker) -> fromHome(() -> homeOf(next), taker)));
                     return new LaterBars(
                             after,
                             sources,
@@ -99,11 +101,11 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                 other.id());
     }
 
-    private CompletableFuture<Void> fromHome(
-            Supplier<Address> home, long after, Function<Bars, CompletableFuture<?>> taker) {
+    /** All of them, since its history may be another, whose positions say nothing. A floor that is there already does nothing. */
+    private CompletableFuture<Void> fromHome(Supplier<Address> home, Function<Bars, CompletableFuture<?>> taker) {
         return BarsPage.forEach(
                 context.loop(),
-                key -> patience.with(() -> BarsPage.ask(context.groups(), home.get(), after, key, context.deadline())),
+                key -> patience.with(() -> BarsPage.ask(context.groups(), home.get(), 0, key, context.deadline())),
                 0,
                 taker);
     }

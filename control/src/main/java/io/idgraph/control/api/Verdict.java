@@ -55,9 +55,18 @@ public record Verdict(
         return cause == null || !cause.contains(DOUBT) ? null : cause.substring(cause.indexOf(DOUBT) + DOUBT.length());
     }
 
-    /** The cause for a tenant that has served since this verdict, if an archive then turns out to have more. */
+    /** The same before a restored cluster has met its archive, which must be compared with where it first went back to. */
+    public Verdict followedUnarchivedBy(Verdict later) {
+        return isSound() && later.isSound()
+                ? new Verdict(later.census, later.position, Math.min(furthest, later.furthest), null)
+                : followedBy(later);
+    }
+
+    /** The cause for a tenant that has served since this verdict, if an archive then turns out to have more from before. */
     public @Nullable String forkFrom(long archived) {
-        return isSound() && archived > furthest ? FORK + "from position " + (furthest + 1) + " to " + archived : null;
+        return isSound() && archived > furthest && archived != position
+                ? FORK + "from position " + (furthest + 1) + " to " + archived
+                : null;
     }
 
     /** Whether its home and the archive have two histories, so that the home's higher position says nothing. */

@@ -99,6 +99,10 @@ public final class LossRecords {
     }
 
     void restored(Change.ClusterRestored restore, BackupSetting before, int level) {
+        if (level >= Levels.SECOND && !awaitsArchive) {
+            // A kept copy serves only by its verdict.
+            verdicts.entrySet().removeIf(old -> old.getValue().isSound() && !listedAsLost.contains(old.getKey()));
+        }
         awaitsArchive = level >= Levels.SECOND;
         versionAtLoss = before.writes() || holdsAllTenants() ? versionAtLoss : 0;
         archivedUnder = before.writes() ? before.cluster() : archivedUnder;
@@ -109,7 +113,7 @@ public final class LossRecords {
     }
 
     void beginArchiving(boolean needsCensus) {
-        if (awaitsArchive && needsCensus) {
+        if (needsCensus) {
             extendCensus(true, List.of());
         }
         awaitsArchive = false;
@@ -134,7 +138,11 @@ public final class LossRecords {
         if (census == null || census.number() != result.number()) {
             return false;
         }
-        result.findings().forEach(finding -> verdicts.merge(finding.tenant(), finding.verdict(), Verdict::followedBy));
+        result.findings()
+                .forEach(finding -> verdicts.merge(
+                        finding.tenant(),
+                        finding.verdict(),
+                        awaitsArchive ? Verdict::followedUnarchivedBy : Verdict::followedBy));
         keysSuspended |= awaitsRevocations && !result.hasAppliedRevocations();
         awaitsRevocations = false;
         versionAtLoss = 0;
