@@ -18,11 +18,12 @@ add 2 TB a day to each replica. So a bounded record must err.
 | A Bloom filter for each pair | It takes new links for old. With 256 bits and two probes, that is 29% after 100 links and 96% after 500 | Worked out, not built. A busy pair would never link again after an unlink or a revert, though its sender did nothing wrong. Each repeat would also write to the shard of each of its pairs |
 | **The tenant's latest IDs** | It forgets old links, which then act as in 0.5.0 | Built, as `RecentLinks` |
 
-The home keeps a 32-bit hash of each link's ID and identifiers, in sets of 16. There are one or two places for each identifier, from 16,384 to
-16 million. That covers a sender's retries, but not the replay of a long history with new times. A link that is found there undoes no
+The home keeps a 64-bit hash of each link's ID and identifiers, in ring buffers of 1,024. There is a place for every one or two identifiers, from 8,192 to
+4 million. That covers a sender's retries, but not the replay of a long history with new times. A link that is found there undoes no
 retraction, confirms no held pair by a later day, and brings no erased identifier back.
 
-It costs 4 to 8 bytes an identifier and the table's overhead, and a hash and a write for each link with an ID on each replica of the home.
+It costs 4 to 8 bytes an identifier. `ApplyBenchmark field` took about 1.3 µs an event without it and 1.6 with it, on a crowded machine. A first version
+rewrote one set of a cache in the tables for each link, and took 2.4. If every link is from a fast clock, the records of the last section make that 3.8.
 
 ## An unlink or block that is resent after a loss
 

@@ -98,7 +98,8 @@ final class LoneShard {
         var entry = new ByteWriter().u8(Command.FORMAT_VERSION).u8(Command.MIXED_BATCH);
         requests++;
         new RequestId(1, 1, requests, requests).writeTo(entry).varint(parts.size());
-        parts.forEach((tenant, events) -> EventBatch.of(events, new Origin(requests, requests))
+        parts.forEach((tenant, events) -> EventBatch.of(
+                        events, new Origin(requests, events.getLast().ts()))
                 .writeTo(entry.varint(tenant).bool(true)));
         return entry.toBytes();
     }

@@ -5,5 +5,5 @@ import io.idgraph.graph.event.EventCursor;
 /** One edition's way with events. */
 public interface Rulebook {
     /** Applies the event whose identifiers are in the workspace, and adds its outcome. It may leave {@link Steps}. */
-    void apply(EventCursor event, boolean isResent);
+    void apply(EventCursor event);
 }

@@ -21,7 +21,7 @@ public final class OldRules implements Rulebook {
     }
 
     @Override
-    public void apply(EventCursor event, boolean isResent) {
+    public void apply(EventCursor event) {
         if (event.is(Flags.STATED)) {
             new Restater(decision).apply(event.event());
             return;

@@ -22,7 +22,7 @@ final class Barring {
     private Barring() {}
 
     /** Adds to {@link Home#leftOutOf} what only an identifier that is no member can be left out for. */
-    static int screen(Home home, EventCursor event, int leftOut, boolean isResent) {
+    static int screen(Home home, EventCursor event, int leftOut) {
         Erasures erasures = home.erasures();
         if (erasures.isEmpty()) {
             return leftOut;
@@ -44,7 +44,10 @@ final class Barring {
         if (event.ignoredTs() != Event.NONE_IGNORED && home.edition().isAtLeast(Edition.FIFTH)) {
             noteIgnoredTime(home, event, event.ignoredTs());
         }
-        if (isResent && leftOut != all(event)) {
+        if (leftOut != all(event)
+                && event.hasId()
+                && namesErased(erasures, event)
+                && home.recentLinks().isResent(event)) {
             noteIgnoredTime(home, event, event.ts());
         }
         int ignored = withCompany(event, ignoredBefore(home, event));

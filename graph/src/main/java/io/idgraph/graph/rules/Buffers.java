@@ -20,7 +20,6 @@ final class Buffers {
     final Outcomes.Builder outcomes = new Outcomes.Builder();
     final Changes.Writer changes = new Changes.Writer();
     final Effects.Writer effects = new Effects.Writer();
-    final RecentLinks recentLinks = new RecentLinks();
     final Repeats repeats = new Repeats();
 
     /** For callers that bring none. */

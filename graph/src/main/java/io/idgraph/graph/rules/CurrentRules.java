@@ -43,7 +43,7 @@ final class CurrentRules implements Rulebook {
     }
 
     @Override
-    public void apply(EventCursor event, boolean isResent) {
+    public void apply(EventCursor event) {
         for (int i = 0; event.op().changesProfiles() && i < workspace.draftCount(); i++) {
             upgrade(workspace.draft(i));
         }
@@ -55,7 +55,7 @@ final class CurrentRules implements Rulebook {
             decision.effects().add(home.position(), event);
         }
         switch (event.op()) {
-            case LINK, RELEASE, RETRY -> linker().apply(event, isResent);
+            case LINK, RELEASE, RETRY -> linker().apply(event);
             case UNLINK -> cutter().unlink(event);
             case HOLD -> cutter().hold(event);
             case BLOCK -> withBlocksListed(() -> cutter().block(event));

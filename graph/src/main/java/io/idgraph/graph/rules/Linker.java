@@ -16,6 +16,7 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.HoldReason;
@@ -25,6 +26,7 @@ import io.idgraph.graph.result.Was;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
+import io.idgraph.graph.state.RecentLinks;
 import org.jspecify.annotations.Nullable;
 
 /** The events that try pairs, and so may merge profiles: link, release and retry. */
@@ -42,7 +44,9 @@ final class Linker {
     private final Effects.Writer effects;
     private final Work work;
     private final Steps steps;
-    private boolean isResent;
+    /** Null until it matters, which is seldom. */
+    private @Nullable Boolean isResent;
+
     private boolean anyHeld;
     private boolean anyStale;
     private boolean isEffective;
@@ -67,8 +71,8 @@ final class Linker {
     }
 
     /** Applies the event that is in the workspace. */
-    void apply(EventCursor event, boolean hasComeBefore) {
-        isResent = hasComeBefore;
+    void apply(EventCursor event) {
+        isResent = null;
         if (event.op() != Op.RETRY) {
             merger.seeEnds(event);
         }
@@ -164,7 +168,7 @@ final class Linker {
         if (link.ts() <= past.mark()) {
             return null;
         }
-        if (past.isStored() && (isResent || link.is(Flags.UNSURE) || ignoredTimes.include(link.ts(), a, b))) {
+        if (past.isStored() && (link.is(Flags.UNSURE) || ignoredTimes.include(link.ts(), a, b) || isResent(link))) {
             claims.retract(a, b, null, past.afterUnsureLink(link.ts()));
             return null;
         }
@@ -178,7 +182,9 @@ final class Linker {
     private Claim linkAgain(EventCursor link, End a, End b, Claim before) {
         boolean vouched = link.is(Flags.CONFIRMED);
         // A fast clock makes no later day, and nor does a new stamp.
-        long sureTs = (isResent && before.isHeld()) || link.is(Flags.UNSURE) ? before.mark() : link.ts();
+        boolean wouldConfirm =
+                before.isHeld() && !before.is(LinkFlags.CONFIRMED) && Marks.isLaterDay(link.ts(), before.mark());
+        long sureTs = link.is(Flags.UNSURE) || (wouldConfirm && isResent(link)) ? before.mark() : link.ts();
         Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, vouched));
         boolean isNews = link.ts() > before.mark()
                 || (claim.flags() != before.flags()
@@ -193,6 +199,14 @@ final class Linker {
             watch.noteConfirmation(a, b);
         }
         return before.isHeld() ? attempt(a, b, before, claim, false) : claims.update(a, b, before, claim);
+    }
+
+    private boolean isResent(EventCursor link) {
+        if (isResent == null) {
+            isResent = home.recentLinks().isResent(link);
+            work.addEdgesSeen(link.hasId() ? RecentLinks.PER_LANE : 0);
+        }
+        return isResent;
     }
 
     /** Before the fourth edition a linked pair kept no confirmation, so one that seems late may be a redelivery. */

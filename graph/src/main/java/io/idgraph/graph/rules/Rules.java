@@ -64,9 +64,6 @@ public final class Rules {
     /** What is left out of the current event. Until it is applied in full, it is taken for a repeat. */
     private int leftOut;
 
-    /** Whether the current event is a link whose ID has come before. */
-    private boolean isResent;
-
     private Rules(Home home, Slice slice) {
         this.home = home;
         this.slice = slice;
@@ -185,7 +182,7 @@ public final class Rules {
             if (event.op() == Op.ERASE) {
                 home.erasures().begin(null);
             }
-            isResent = event.hasId() && event.op() == Op.LINK && buffers.recentLinks.add(home, event);
+            home.recentLinks().add(event);
         }
     }
 
@@ -306,7 +303,7 @@ public final class Rules {
         if (opHash != null && !hasTerms(event)) {
             slice.addOp(opHash);
         }
-        leftOut = home.mayRemove() ? Barring.screen(home, event, home.leftOutOf(event), isResent) : 0;
+        leftOut = home.mayRemove() ? Barring.screen(home, event, home.leftOutOf(event)) : 0;
         if (leftOut != 0 && !Barring.admit(home, event, leftOut, outcomes)) {
             return;
         }
@@ -342,7 +339,7 @@ public final class Rules {
             slice.addOp(opHash(slice.keys(), event));
         }
         prepare(decision, event.op());
-        Objects.requireNonNull(rulebook).apply(event, isResent);
+        Objects.requireNonNull(rulebook).apply(event);
     }
 
     /** Only a link or a release teaches a profile an address. */

@@ -61,6 +61,7 @@ public final class Home implements AutoCloseable {
     private final Blocklist blocklist;
     private final Erasures erasures;
     private final EventTimes eventTimes;
+    private final RecentLinks recentLinks;
     private final GiantLine giantLine = new GiantLine();
     private final RepairQueue repairs = new RepairQueue();
     private final SharedRates sharedRates = new SharedRates();
@@ -89,6 +90,7 @@ public final class Home implements AutoCloseable {
         blocklist = new Blocklist(keys);
         erasures = new Erasures(giants, counters, blocklist);
         eventTimes = new EventTimes(giants);
+        recentLinks = new RecentLinks(giants, counters);
         spareGiant = new SpareGiant(keys);
     }
 
@@ -137,7 +139,12 @@ public final class Home implements AutoCloseable {
 
     /** See {@link Prefetch}. */
     public long prefetch() {
-        return (long) pairsUsed + Prefetch.of(paused) + Prefetch.of(lookupCoverage) + Prefetch.of(edition);
+        return (long) pairsUsed
+                + Prefetch.of(paused)
+                + Prefetch.of(lookupCoverage)
+                + Prefetch.of(edition)
+                + Prefetch.of(eventTimes)
+                + Prefetch.of(recentLinks);
     }
 
     /** The same for a new link. */
@@ -177,6 +184,10 @@ public final class Home implements AutoCloseable {
 
     public EventTimes eventTimes() {
         return eventTimes;
+    }
+
+    public RecentLinks recentLinks() {
+        return recentLinks;
     }
 
     public Erasures erasures() {
@@ -394,6 +405,7 @@ public final class Home implements AutoCloseable {
                 + blocklist.bytes()
                 + repairs.bytes()
                 + erasures.bytes()
+                + recentLinks.bytes()
                 + largestProfiles.bytes()
                 + busiestHubs.bytes();
     }
@@ -444,6 +456,7 @@ public final class Home implements AutoCloseable {
         }
         if (edition.isAtLeast(Edition.FIFTH)) {
             eventTimes.writeTo(out.optional(erasures.begun(), EventBatch::writeTo));
+            recentLinks.writeTo(out);
         }
         return out.toBytes();
     }
@@ -472,6 +485,7 @@ public final class Home implements AutoCloseable {
         if (edition.isAtLeast(Edition.FIFTH)) {
             erasures.begin(in.optional(from -> EventBatch.of(from.blob())));
             eventTimes.restore(in);
+            recentLinks.restore(in);
         }
     }
 }

@@ -1,0 +1,131 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * Hashes of the IDs of a tenant's latest links. Every link adds one and few look, so they lie in short ring buffers, called
+ * <i>lanes</i>. Only each lane's open block is on the heap. See journal/lookalike-events.md.
+ */
+public final class RecentLinks {
+    /** The home's slice has no pages of partners. */
+    private static final Table BLOCKS = Table.HELD;
+
+    private static final int PER_BLOCK = 32;
+    private static final int BLOCKS_PER_LANE = 32;
+    public static final int PER_LANE = PER_BLOCK * BLOCKS_PER_LANE;
+    private static final int LANES_MIN = 8;
+    private static final int LANES_MAX = 4096;
+
+    private final Slice kept;
+    private final Keys keys;
+    private final Counters counters;
+    private long[] openBlocks = {};
+
+    /** For each lane, its next place in the ring. */
+    private int[] places = {};
+
+    RecentLinks(Slice kept, Counters counters) {
+        this.kept = kept;
+        this.counters = counters;
+        keys = kept.keys();
+    }
+
+    public void add(EventCursor event) {
+        if (!isLinkWithId(event)) {
+            return;
+        }
+        int lanes = Integer.highestOneBit(Math.clamp(
+                        counters.identifiers - counters.removedIdentifiers, LANES_MIN * PER_LANE, LANES_MAX * PER_LANE))
+                / PER_LANE;
+        if (lanes > places.length) {
+            resize(lanes);
+        }
+        long hash = hashOf(event);
+        int lane = (int) hash & (places.length - 1);
+        int place = places[lane];
+        openBlocks[lane * PER_BLOCK + place % PER_BLOCK] = hash;
+        places[lane] = (place + 1) % PER_LANE;
+        if (places[lane] % PER_BLOCK == 0) {
+            kept.putRecord(
+                    BLOCKS,
+                    keyOf(lane, place / PER_BLOCK),
+                    writeOpen(lane, PER_BLOCK, new ByteWriter(PER_BLOCK * Long.BYTES)));
+        }
+    }
+
+    /** For the event that was added last: whether a link with its ID and identifiers had come before. */
+    public boolean isResent(EventCursor event) {
+        if (places.length == 0 || !isLinkWithId(event)) {
+            return false;
+        }
+        long hash = hashOf(event);
+        int lane = (int) hash & (places.length - 1);
+        int beforeGrowth = lane & (Math.max(LANES_MIN, places.length / 2) - 1);
+        return countIn(lane, hash) > 1 || (beforeGrowth != lane && countIn(beforeGrowth, hash) > 0);
+    }
+
+    long bytes() {
+        return (long) Long.BYTES * openBlocks.length;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(places.length);
+        for (int lane = 0; lane < places.length; lane++) {
+            writeOpen(lane, places[lane] % PER_BLOCK, out.varint(places[lane]));
+        }
+    }
+
+    void restore(ByteReader in) {
+        resize(in.count());
+        for (int lane = 0; lane < places.length; lane++) {
+            places[lane] = in.smallVarint();
+            for (int i = 0; i < places[lane] % PER_BLOCK; i++) {
+                openBlocks[lane * PER_BLOCK + i] = in.i64();
+            }
+        }
+    }
+
+    private int countIn(int lane, long hash) {
+        int count = 0;
+        for (int i = 0; i < places[lane] % PER_BLOCK; i++) {
+            count += openBlocks[lane * PER_BLOCK + i] == hash ? 1 : 0;
+        }
+        for (int block = 0; block < BLOCKS_PER_LANE; block++) {
+            for (ByteReader in = kept.record(BLOCKS, keyOf(lane, block)); in.hasMore(); ) {
+                count += in.i64() == hash ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
+    private ByteWriter writeOpen(int lane, int count, ByteWriter out) {
+        for (int i = 0; i < count; i++) {
+            out.i64(openBlocks[lane * PER_BLOCK + i]);
+        }
+        return out;
+    }
+
+    private void resize(int lanes) {
+        places = Arrays.copyOf(places, lanes);
+        openBlocks = Arrays.copyOf(openBlocks, lanes * PER_BLOCK);
+    }
+
+    private long hashOf(EventCursor link) {
+        return keys.hash(link.array(), link.idOffset(), link.identifierOffset(link.identifierCount()));
+    }
+
+    private long keyOf(int lane, int block) {
+        return keys.id((long) lane * BLOCKS_PER_LANE + block);
+    }
+
+    private static boolean isLinkWithId(EventCursor event) {
+        return event.hasId() && event.op() == Op.LINK;
+    }
+}
