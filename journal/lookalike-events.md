@@ -1,7 +1,7 @@
 # Events that look alike
 
-Three faults had one event that can need two results. We first held all three impossible to fix. A model testing the rules
-refuted two and a half of those arguments, and the fifth edition has the fixes. `LookalikeEventsTest` shows each, and what is left.
+Three faults had one event that can need two results. The fifth edition fixes most of the first and the third.
+`LookalikeEventsTest` shows each, and what is left.
 
 ## A link that comes again with a new time
 
@@ -29,21 +29,23 @@ rewrote one set of a cache in the tables for each link, and took 2.4. If every l
 
 The log that is left has a link at time 1. After the recovery come a link at 3, and an unlink dated 2 that had been lost.
 
-The home keeps the tenant's *present*, the highest time of a link that was at most a minute ahead of its receipt. At a leap it notes
-that time, and when the next event is received. An unlink counts as lost if it is dated between an hour before the first and the second.
-A mark above the present that survived must have come since, unless it is among its identifier's fast times. So a survivor from a fast clock loses.
+1. The link at 3 is a new sighting. The pair must stay linked.
+2. It came from a fast clock before the unlink. Both were lost, and are resent in their first order, at or after time 3. The pair must be retracted.
 
-Sparing the pair would be wrong: it may be linked only by a confirmation that the unlink had ended. So the unlink acts, the newer link
-stays as a plain held pair, and repair judges it. A block that an unblock has overtaken in the same way is `stale`.
+The state, the events and their times of receipt are the same, since the first receipt was lost with the link. One rule splits the first, or merges the second.
 
-Without a `ts`, a resent unlink is a new one in every byte. An older one is taken for a late first delivery, which errs towards a split.
+**Failed attempt.** A model had refuted an earlier argument, in which the fast link had survived. So the home noted each recovery's span of lost times. An unlink dated in
+it left a newer link as a plain held pair, for repair to judge, and a block after a newer unblock was `stale`. Another model then showed the second history on real
+nodes, with a clock 30 seconds fast: repair undid an acknowledged unlink. It also showed that the newer link lost its own confirmation, and got it back by a redelivery.
+A wider margin only asks for a faster clock. A wrong merge is worse than a split, so the attempt was undone. [The recovery page](../docs/recovery.md#7-sending-events-again)
+says which events to leave out.
 
 ## A fast clock before an erasure
 
 She was seen at day 20 by a fast clock, and is erased on day 0. That link must change nothing when it comes again, and one of day 1 must count.
 
 For each identifier with a link that is ahead, the home keeps the lowest and the highest such time, until they have passed (`EventTimes`).
-Her floor covers all times up to the tenant's present, and that span. It travels with the floor through restores. A list of each time
+Her floor covers all times up to the highest that the tenant has had from a right clock, and that span. It travels with the floor through restores. A list of each time
 was rejected, since it would grow with every event of a fast device, in the archive's removals too.
 
 So her own links within the span are still dropped. For 30 days after an upgrade the floor has no gap, since earlier fast links left no record.

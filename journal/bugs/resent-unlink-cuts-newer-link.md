@@ -6,4 +6,4 @@
 - **Fix:** the manual says to leave out an `unlink` or `block` that has been undone since, and how to mend one that was sent.
 - **Cost:** none.
 - **Test:** none, as no code changed.
-- **Since the fifth edition** [a newer link or unblock outlasts such a resend](../lookalike-events.md). `LookalikeEventsTest` shows it.
+- **Still open.** [A fix was built and undone](../lookalike-events.md), since it merged strangers. `LookalikeEventsTest` shows both.

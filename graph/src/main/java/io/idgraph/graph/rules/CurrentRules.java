@@ -58,7 +58,7 @@ final class CurrentRules implements Rulebook {
             case LINK, RELEASE, RETRY -> linker().apply(event);
             case UNLINK -> cutter().unlink(event);
             case HOLD -> cutter().hold(event);
-            case BLOCK -> withBlocksListed(() -> cutter().block(event));
+            case BLOCK -> withBlocksListed(() -> cutter().block(event.ts()));
             case PART -> cutter().part();
             case EXPIRE -> remover().expire(Objects.requireNonNull(event.id()), event.ts());
             case UNBLOCK -> withBlocksListed(() -> unblock(event));
@@ -105,12 +105,7 @@ final class CurrentRules implements Rulebook {
             End end = workspace.end(i);
             if (!home.blocklist().lift(end.identifier(), event.ts(), undatedAt)) {
                 anyStale = true;
-                continue;
-            }
-            if (home.edition().isAtLeast(Edition.FIFTH)) {
-                home.blocklist().dateLift(end.identifier(), event.ts());
-            }
-            if (end.exists() && home.policy().autoRepair()) {
+            } else if (end.exists() && home.policy().autoRepair()) {
                 home.repairs()
                         .retries()
                         .add(new RepairTask(RepairTask.Cause.UNBLOCK, end.identifier(), home.position()));

@@ -10,10 +10,8 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
-import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
-import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.result.Was;
@@ -21,10 +19,8 @@ import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 
 /**
  * The events that take links away: unlink, hold, block and part. All of an event's edges are removed first, and then each
@@ -82,27 +78,21 @@ final class Cutter {
 
     void unlink(EventCursor event) {
         RevertId id = RevertId.of(event, home.edition());
-        forEachPair((a, b) -> retract(a, b, event, id));
+        forEachPair((a, b) -> retract(a, b, event.ts(), id));
         retries.splitAndQueue();
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
 
-    void block(EventCursor event) {
-        long ts = event.ts();
-        List<End> ends = IntStream.range(0, workspace.endCount())
-                .mapToObj(workspace::end)
-                .filter(end -> !isLiftedSince(event, end))
-                .toList();
-        Status status = ends.size() == workspace.endCount() ? Status.APPLIED : Status.STALE;
-        steps.repeat(ends.size(), i -> {
-            End end = ends.get(i);
+    void block(long ts) {
+        steps.repeat(workspace.endCount(), i -> {
+            End end = workspace.end(i);
             home.blocklist().block(end.identifier(), home.position(), ts);
             if (end.exists() && end.profile().size() > 1) {
                 cutAllLinks(end);
             }
         });
         retries.splitAndQueue();
-        steps.once(() -> outcomes.add(status));
+        steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
     /** Nothing is retried, so whoever contests an introduction gains nothing by it. */
@@ -122,12 +112,10 @@ final class Cutter {
     }
 
     /** A revert of a pair's first claim leaves it as if it had never stood, so it makes nobody a hub. */
-    private void retract(End a, End b, EventCursor unlink, RevertId id) {
-        long ts = unlink.ts();
+    private void retract(End a, End b, long ts, RevertId id) {
         Claim claim = claims.of(a, b);
         PairRecord past = claims.retraction(a, b, claim);
-        boolean isOvertaken = claim != null && home.eventTimes().isOvertaken(unlink, a.key, claim.mark()) && isFifth();
-        long mark = Math.max(ts, claim == null ? past.mark() : isOvertaken ? past.linksCountAbove() : claim.mark());
+        long mark = Math.max(ts, claim == null ? past.mark() : claim.mark());
         boolean reverts = id.saysNew() && past.state() != PairState.FORMER;
         PairState state = claim == null ? past.state() : reverts ? PairState.NONE : PairState.FORMER;
         boolean keepsDoubt = isFifth() && claim == null && past.isDoubted();
@@ -151,28 +139,12 @@ final class Cutter {
         }
         if (claim != null && reverts) {
             watch.uncountPartners(a, b);
-        } else if (claim != null && isOvertaken) {
-            // The newer link stands, but is judged without what the older ones had confirmed.
-            Claim newer = claims.open(a, b, retraction, claim.mark(), claim.flags() & LinkFlags.DOUBTED);
-            claims.hold(
-                    a,
-                    b,
-                    null,
-                    claim.reason() instanceof HoldReason reason
-                            ? newer.heldAs(reason, claim.block())
-                            : newer.partedBy(home.position()));
         }
     }
 
     private void reintroduce(End end) {
         profiles.willChange(end.draft());
         Joiner.setIntroduced(end.profile(), end.member, true);
-    }
-
-    private boolean isLiftedSince(EventCursor block, End end) {
-        return isFifth()
-                && home.eventTimes()
-                        .isOvertaken(block, end.key, home.blocklist().liftedAt(end.identifier()));
     }
 
     private boolean isFifth() {

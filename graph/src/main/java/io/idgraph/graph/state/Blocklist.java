@@ -38,7 +38,7 @@ public final class Blocklist {
     private IdentifierList addresses = NO_IDENTIFIERS;
     /** For each entry, the position at which its last block began. 0 under earlier editions of the rules. */
     private LongArrayList blockPositions = NO_NUMBERS;
-    /** For each entry, the highest time that a block has had since then, or 0. From the fifth edition, or an unblock. */
+    /** For each entry, the highest time that a block has had since then, or 0. */
     private LongArrayList blockTimes = NO_NUMBERS;
 
     private BitSet blocked = NO_BITS;
@@ -161,17 +161,6 @@ public final class Blocklist {
             unblock(identifier);
         }
         return lifts;
-    }
-
-    public void dateLift(Identifier identifier, long ts) {
-        int number = identifiers.indexOf(identifier);
-        blockTimes.set(number, Math.max(blockTimes.getLong(number), ts));
-    }
-
-    /** The time of the unblock that is in force, or 0. */
-    public long liftedAt(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
-        return number == IdentifierList.ABSENT || blocked.get(number) ? 0 : blockTimes.getLong(number);
     }
 
     private boolean isBlockedAfter(Identifier identifier, long ts, long upgradedAt) {

@@ -3,7 +3,6 @@ package io.idgraph.graph.state;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
-import io.idgraph.graph.event.Op;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
@@ -16,14 +15,11 @@ import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
 
 /**
- * The times that a tenant's links, releases and unblocks have had, since the fifth edition. Each is at most the tenant's
+ * The times that a tenant's links and releases have had, since the fifth edition. Each is at most the tenant's
  * <i>present</i>, or came from a fast clock and is among the {@link Times} kept for each of its identifiers.
  */
 public final class EventTimes {
     private static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
-
-    /** A lost event may have been this much older than the newest that survived. */
-    private static final long LAG_MILLIS = Duration.ofHours(1).toMillis();
 
     /** The home's slice has no IDs. */
     private static final Table FAST = Table.IDS;
@@ -32,15 +28,10 @@ public final class EventTimes {
     private static final int FAST_MAX = 1 << 20;
 
     private static final int SWEPT_PER_NEW = 4;
-    private static final long NOT_YET = Long.MAX_VALUE;
 
     private final Slice kept;
     private long present = Marks.NONE;
     private long sweptTo;
-
-    // Of the last recovery: the present that survived, and when the first event after it was received.
-    private long survivedTo = Marks.NONE;
-    private long recoveredAt = Marks.NONE;
 
     /** The highest time that may have come before the fifth edition. */
     private long unnotedTo = Marks.NONE;
@@ -51,10 +42,7 @@ public final class EventTimes {
 
     /** For each event, before it is applied. */
     public void note(EventCursor event) {
-        if (recoveredAt == NOT_YET && event.origin() instanceof Origin origin) {
-            recoveredAt = origin.receivedAt();
-        }
-        if (event.ts() <= present || !(event.op().sees() || event.op() == Op.UNBLOCK)) {
+        if (event.ts() <= present || !event.op().sees()) {
             return;
         }
         boolean isFast = event.origin() instanceof Origin origin
@@ -83,48 +71,21 @@ public final class EventTimes {
                 : Times.upTo(highest);
     }
 
-    /**
-     * Whether the event may have been lost before the last recovery, and a newer one has named the identifier since.
-     *
-     * @param newest the highest time of the events that would have undone it
-     */
-    public boolean isOvertaken(EventCursor event, long key, long newest) {
-        return event.ts() < Math.min(recoveredAt, newest)
-                && Marks.isDate(event.ts())
-                && !event.is(Flags.RECEIVED)
-                && event.ts() + LAG_MILLIS > survivedTo
-                && newest > survivedTo
-                && !fastOf(key).include(newest);
-    }
-
-    void noteRecovery() {
-        survivedTo = present;
-        recoveredAt = NOT_YET;
-    }
-
     void follow(Policy before, Policy next) {
         if (!before.edition().isAtLeast(Edition.FIFTH)) {
             boolean isNew = next.editionSince() == 0;
             present = isNew ? Marks.NONE : next.editionSince() + SKEW_MILLIS;
             unnotedTo = isNew ? Marks.NONE : next.editionSince() + Event.UNSURE_AHEAD_MILLIS_MAX;
-            survivedTo = Marks.NONE;
-            recoveredAt = Marks.NONE;
         }
     }
 
     void writeTo(ByteWriter out) {
-        out.zigzag(present)
-                .varint(sweptTo)
-                .zigzag(survivedTo)
-                .zigzag(recoveredAt)
-                .zigzag(unnotedTo);
+        out.zigzag(present).varint(sweptTo).zigzag(unnotedTo);
     }
 
     void restore(ByteReader in) {
         present = in.zigzag();
         sweptTo = in.varint();
-        survivedTo = in.zigzag();
-        recoveredAt = in.zigzag();
         unnotedTo = in.zigzag();
     }
 

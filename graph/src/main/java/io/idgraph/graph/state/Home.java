@@ -110,9 +110,6 @@ public final class Home implements AutoCloseable {
 
     /** Leaves a gap: the next entry and the next profile ID follow these. Only between events. */
     public void skipTo(long position, long id) {
-        if (position > counters.position && counters.position > 0) {
-            eventTimes.noteRecovery();
-        }
         counters.position = position;
         counters.lastId = id;
     }

@@ -110,7 +110,9 @@ final class EpochBenchmark {
     }
 
     private void receive(FieldTraffic traffic) {
-        tenants.values().forEach(tenant -> tenant.arriving = new EventBatch.Builder().from(new Origin(1, 1_800_000_000_000L + serial)));
+        tenants.values()
+                .forEach(tenant ->
+                        tenant.arriving = new EventBatch.Builder().from(new Origin(1, 1_800_000_000_000L + serial)));
         for (int i = 0; i < EVENTS_PER_REQUEST; i++, events++) {
             FieldTraffic.Event event = traffic.nextEvent();
             tenants.get(event.tenant()).add(event.visit().visitor(), event.step());

@@ -94,7 +94,7 @@ record Recovery(World world, Observer observer, Cluster cluster, Patience patien
         patience.eventually(() -> {
             readToEnd(tenant, tenant.history());
             var model = new Model();
-            tenant.history().plainLog().forEach(logged -> logged.applyTo(model));
+            tenant.history().plainLog().forEach(logged -> model.apply(logged.position(), logged.entry()));
             Map<String, Long> swept = tenant.expiries().horizonsUnderLastPolicy();
             List<String> overdue = model.lastSeenBefore(swept);
             return swept.keySet().containsAll(days.keySet()) && overdue.isEmpty()

@@ -151,8 +151,7 @@ final class Translation {
                         .withEmails(policy.confirmEmails(), policy.hashedEmails())
                         .withWeakJoins(WeakJoins.valueOf(policy.weakJoins().name()));
         };
-        return new io.idgraph.testkit.history.LogEntry(
-                logged.position(), entry, logged.origin() instanceof Origin origin ? origin.receivedAt() : 0);
+        return new io.idgraph.testkit.history.LogEntry(logged.position(), entry);
     }
 
     /** A restore erases by fingerprints, which only the tenant's seed can match with identifiers. */

@@ -42,10 +42,7 @@ final class Concealed {
                                                 .flatMap(ts -> byTime.getOrDefault(ts, Set.of()).stream()))
                                 .filter(sent -> fits(sent, shown))
                                 .findFirst()
-                                .map(sent -> new LogEntry(
-                                        logged.position(),
-                                        shown.with(sent.id(), sent.identifiers()),
-                                        logged.receivedAt()))
+                                .map(sent -> new LogEntry(logged.position(), shown.with(sent.id(), sent.identifiers())))
                                 .orElse(logged)
                         : logged)
                 .toList();

@@ -41,7 +41,7 @@ public final class Replay {
             violations.add(Promise.PREFIX, next + " comes after position " + position);
         }
         position = next.position();
-        Outcome outcome = next.applyTo(model);
+        Outcome outcome = model.apply(position, next.entry());
         if (told == null) {
             return;
         }

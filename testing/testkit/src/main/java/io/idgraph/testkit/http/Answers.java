@@ -43,10 +43,7 @@ public final class Answers {
     }
 
     public static LogEntry logEntry(JsonNode json) {
-        return new LogEntry(
-                number(json, "position"),
-                text(json, "op").equals("policy") ? policy(json) : event(json),
-                json.path("received_at").asLong());
+        return new LogEntry(number(json, "position"), text(json, "op").equals("policy") ? policy(json) : event(json));
     }
 
     public static List<Change<String>> changes(Response response) {

@@ -1,6 +1,7 @@
 package io.idgraph.testkit.model;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -9,7 +10,7 @@ import java.util.stream.Collectors;
 /** What is blocked, and what was ever unblocked, by key. Times before 1970 count as 0. */
 final class Blocks {
     private final Map<String, Long> since = new HashMap<>();
-    private final Map<String, Long> lifted = new HashMap<>();
+    private final Set<String> everLifted = new HashSet<>();
     private final Map<String, String> listedAs = new HashMap<>();
 
     void add(String key, String name, long ts) {
@@ -23,13 +24,9 @@ final class Blocks {
         if (since.getOrDefault(key, 0L) > Math.max(ts, 0)) {
             return false;
         }
-        lifted.put(key, Math.max(ts, liftedAt(key)));
         since.remove(key);
+        everLifted.add(key);
         return true;
-    }
-
-    long liftedAt(String key) {
-        return since.containsKey(key) ? 0 : lifted.getOrDefault(key, 0L);
     }
 
     void respell(String key, String address) {
@@ -45,7 +42,7 @@ final class Blocks {
     }
 
     boolean wasEverLifted(Member member) {
-        return lifted.containsKey(member.key);
+        return everLifted.contains(member.key);
     }
 
     Set<String> names(Predicate<String> isListed) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What each op does to one pair. */
 final class Claims {
     private static final long DAY_MILLIS = 86_400_000;
-    static final long FIRST_DATE = 100_000_000_000L;
+    private static final long FIRST_DATE = 100_000_000_000L;
 
     /**
      * It outlives a later link.
@@ -120,13 +120,12 @@ final class Claims {
     }
 
     /** Returns the pair if it was linked. The caller disconnects it. */
-    Stream<Claim> retract(Pair keys, Event unlink, LostSpan lostSpan) {
+    Stream<Claim> retract(Pair keys, Event unlink) {
         long ts = unlink.ts();
         boolean reverts = unlink.saysItWas("new");
         Retraction last = retractionOf(keys);
         Claim claim = find(keys);
-        boolean isOvertaken = claim != null && lostSpan.isOvertaken(unlink, keys.stronger(), claim.mark);
-        long mark = Math.max(ts, claim == null || isOvertaken ? last.mark() : claim.mark);
+        long mark = Math.max(ts, claim == null ? last.mark() : claim.mark);
         long date = Math.max(last.date(), ts < FIRST_DATE ? mark : ts);
         boolean doubted = !reverts && (unlink.saysItWas("doubted") || (claim == null && last.doubted()));
         retractions.put(keys, new Retraction(mark, date, last.counted() || (claim != null && !reverts), doubted));
@@ -140,14 +139,6 @@ final class Claims {
         if (reverts && !last.counted()) {
             claim.first.uncountPartner(claim.second);
             claim.second.uncountPartner(claim.first);
-        } else if (isOvertaken) {
-            Claim newer = claimOf(keys, claim.mark);
-            newer.doubted = claim.doubted;
-            newer.first.claims.put(newer.second, newer);
-            newer.second.claims.put(newer.first, newer);
-            newer.reason = Objects.requireNonNullElse(claim.reason, HoldReason.SHARED);
-            newer.deferred = newer.reason == HoldReason.BLOCKED;
-            held.add(newer);
         } else {
             claim.ends().forEach(end -> end.retracted++);
         }

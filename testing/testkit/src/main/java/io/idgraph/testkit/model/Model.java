@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** One tenant. Give it the log, entry by entry, and ask it what the system should have answered. */
 public final class Model {
     private static final int IDENTIFIERS_MAX = 16;
-    private static final long LEAP_MIN = 1 << 16;
     private static final Set<Op> NEVER_DUPLICATES = EnumSet.of(Op.LINK, Op.EXPIRE, Op.CONCEAL, Op.DETACH);
 
     private final Profiles profiles = new Profiles();
@@ -28,7 +27,6 @@ public final class Model {
     private final Blocks blocks = new Blocks();
     private final Repair repair = new Repair(blocks);
     private final Horizons horizons = new Horizons();
-    private final LostSpan lostSpan = new LostSpan();
     private final Floors floors = new Floors();
     private final Claims claims = new Claims(profiles, blocks, repair, horizons, floors);
     private final Set<Event> remembered = new HashSet<>();
@@ -42,21 +40,11 @@ public final class Model {
 
     /** Applies the next log entry. An event other than a link must come with the {@code ts} that the log shows for it. */
     public Outcome apply(long at, Entry entry) {
-        return apply(at, entry, 0);
-    }
-
-    public Outcome apply(long at, Entry entry, long receivedAt) {
-        if (position > 0 && at > position + LEAP_MIN) {
-            lostSpan.noteRecovery();
-        }
         position = at;
         profiles.beginEvent(position);
         Outcome outcome = switch (entry) {
             case Policy newPolicy -> follow(newPolicy);
-            case Event event -> {
-                lostSpan.note(event, keysOf(event), receivedAt);
-                yield applyOnce(event);
-            }
+            case Event event -> applyOnce(event);
         };
         if (!policy.autoRepair()) {
             repair.forget();
@@ -403,22 +391,18 @@ public final class Model {
     }
 
     private Outcome unlink(List<Pair> pairs, Event event) {
-        List<Claim> links = pairs.stream()
-                .flatMap(pair -> claims.retract(pair, event, lostSpan))
-                .toList();
+        List<Claim> links =
+                pairs.stream().flatMap(pair -> claims.retract(pair, event)).toList();
         repair.noteSplit(profiles.disconnect(links), position);
         return new Outcome(Status.APPLIED, Map.of(), pairs.stream().anyMatch(this::inOneProfile));
     }
 
     private Outcome block(Event event) {
-        List<String> due = event.identifiers().stream()
-                .filter(each -> !lostSpan.isOvertaken(event, spellings.key(each), blocks.liftedAt(spellings.key(each))))
-                .toList();
-        due.forEach(each -> blocks.add(spellings.key(each), listedAs(each), event.ts()));
-        List<Claim> links = linksOf(event.with(event.id(), due)).toList();
+        event.identifiers().forEach(each -> blocks.add(spellings.key(each), listedAs(each), event.ts()));
+        List<Claim> links = linksOf(event).toList();
         claims.cut(links);
         repair.noteSplit(profiles.disconnect(links), position);
-        return Outcome.of(due.equals(event.identifiers()) ? Status.APPLIED : Status.STALE);
+        return Outcome.of(Status.APPLIED);
     }
 
     private Outcome unblock(Event event) {
