@@ -35,3 +35,17 @@ tenants' positions, profile IDs and people. `RepeatedRestoreTest` now does that.
 | `pipelined-order`, `older-unblock`, `gap-forgotten-after-move` | They cannot set themselves up, as on 0.4.0. See [their replacements](changed-tests.md) |
 | `rejoin-undoes-other-block`, `rejoin-repeated`, `rejoin-skips-odd-value`, `cleanup-kills-nodes`, `invitations-shatter-sender`, `k17-storms-under-default-policy` | See [the review of the rules](review-rules.md) |
 | `absent-node-overfilled`, `many-tenants-fill-heap` | Still open. No work was done on memory |
+
+## The rules' cases on 0.5.1
+
+Five do not hold as they stand. We read the assertions of each test below, and ran the first four scripts again with one change of policy.
+
+| Case | Why | With the change | The test that is as strict |
+|---|---|---|---|
+| `rejoin-undoes-other-block` | Automatic repair rejoins at every `unblock`, and `--rejoin` adds nothing. The script reads before repair is done | Holds with `auto_repair` off | `EverydayCommandsTest.aRejoinLeavesAloneWhatAnotherBlockCut` demands that she stays alone |
+| `rejoin-repeated` | Likewise. It takes repair's work for the repeat's | The same | That test also repeats a rejoin under its ID after a second block |
+| `rejoin-skips-odd-value` | It reads the command's remark as JSON | The same | `EverydayCommandsTest.aRejoinOnlyRetries…` demands that the quoted cookie is back |
+| `cleanup-kills-nodes` | A kiosk no longer joins 200 cards | Holds without weak types | `BoundedCostTest.aTurnEndsSoonWhenEachUnlinkGivesAGiantANewId`, on a smaller blob |
+| `older-unblock` | It loses its connection while it sets itself up | | `OlderEventsTest.anOlderUnblockLiftsNoNewerBlock` demands `stale`, and that the next link is held |
+
+`invitations-shatter-sender` still shows, as one of [the twins](twins.md).

@@ -424,10 +424,47 @@ class RevertStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a doubt does not say which first email caused it", withExceptions = AssertionError.class)
     void herOwnEmailThatCameAfterAWrongOneJoins() {
         long from = graph.link(BAD, ADA, EVE);
         graph.link(GOOD, ADA, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    void soDoesHerCardOnceItHasLostTheWrongEmail() {
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.link(BAD, "card:1", EVE);
+        graph.link(GOOD, ADA, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, "card:1")).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RETRY", "UNLINK", "BLOCK"})
+    void aGiftBesideAWrongLinkStaysHeldWhateverBecameOfHerOwnEmail(Op op) {
+        graph.link(GOOD, ADA, "card:1");
+        graph.link(GOOD, HERS, "card:1");
+        long from = graph.link(BAD, ADA, BROWSER);
+        graph.link(GOOD, ADA, EVE);
+        graph.decide(GOOD, op, HERS, op == Op.BLOCK ? HERS : "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a held pair keeps only its latest time", withExceptions = AssertionError.class)
+    void theFirstOfTwoHeldClaimsWinsThoughItCameAgain() {
+        long from = graph.link(BAD, "login:cy", HERS);
+        graph.confirm(GOOD, ADA, HERS);
+        graph.link(GOOD, BOB, HERS);
+        graph.confirm(GOOD, ADA, HERS);
 
         revertFrom(from);
 

@@ -50,6 +50,9 @@ final class Barring {
                 && home.recentLinks().isResent(event)) {
             noteIgnoredTime(home, event, event.ts());
         }
+        if (leftOut != all(event) && home.edition().isAtLeast(Edition.FIFTH) && EventTimes.isFast(event)) {
+            noteTimeInGaps(home, event);
+        }
         int ignored = withCompany(event, ignoredBefore(home, event));
         // A suppressed person's new visits are no part of her erasure, which would else never count as purged.
         noteRedelivery(home, event, ignored | withoutNewVisits(home, event, leftOut));
@@ -110,6 +113,18 @@ final class Barring {
             if (home.erasures().isErased(link.array(), link.identifierOffset(i))
                     && !home.erasures().coversAllUpTo(link.array(), link.identifierOffset(i), ts)) {
                 new IgnoredTimes(home).note(ts, link.identifier(i));
+            }
+        }
+    }
+
+    /** A floor's gap is for her return, and not for the late events of her fast device. */
+    private static void noteTimeInGaps(Home home, EventCursor link) {
+        for (int i = 0; i < link.identifierCount(); i++) {
+            if (home.erasures().floorOf(link.array(), link.identifierOffset(i)) instanceof Floor floor
+                    && floor.state() != Floor.State.RETURNED
+                    && link.ts() <= floor.ts()
+                    && !floor.times().include(link.ts())) {
+                new IgnoredTimes(home).note(link.ts(), link.identifier(i));
             }
         }
     }

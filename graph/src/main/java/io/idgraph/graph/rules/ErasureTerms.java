@@ -54,7 +54,8 @@ public final class ErasureTerms {
                 && !erasure.is(Flags.RECEIVED)
                 && home.policy().editionSince() != 0
                 && erasure.ts() < home.policy().editionSince()
-                && met.stream().anyMatch(ErasureTerms::hasLostALink);
+                && met.stream()
+                        .anyMatch(each -> each.version() > home.eventTimes().upgradePosition() || hasLostALink(each));
     }
 
     private static boolean hasLostALink(Profile profile) {

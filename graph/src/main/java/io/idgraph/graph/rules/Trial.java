@@ -42,7 +42,7 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
             return null;
         }
         boolean needsConfirming = !claim.is(LinkFlags.CONFIRMED | Claim.CUT);
-        if (needsConfirming && (claim.is(LinkFlags.DOUBTED) || bringsASecond())) {
+        if (needsConfirming && (isInDoubt() || bringsASecond())) {
             return HoldReason.UNCONFIRMED;
         }
         return claim.is(Claim.CUT | Claim.DEFERRED) ? reasonAfterBlock(needsConfirming) : null;
@@ -126,6 +126,18 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
     private boolean bringsMoreThan(Level level, Tally profile, Tally other) {
         return limits.highestLevel(profile, !limits.hasOnlyEmailsOf(profile, other))
                 .isAbove(level);
+    }
+
+    /** A card that a second phone has put in doubt must not keep her very first email out. */
+    private boolean isInDoubt() {
+        return claim.is(LinkFlags.DOUBTED)
+                && !(limits.edition().isAtLeast(Edition.FIFTH)
+                        && !first.kind().isContact()
+                        && !second.kind().isContact()
+                        && givesALoginItsFirstEmail()
+                        && !History.hasMatch((first.profile().count(Kind.EMAIL) == 0 ? first : second)
+                                .person()
+                                .history()));
     }
 
     private boolean bringsASecond() {

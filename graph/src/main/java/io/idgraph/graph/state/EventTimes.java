@@ -21,6 +21,8 @@ import java.time.Duration;
 public final class EventTimes {
     private static final long SKEW_MILLIS = Duration.ofMinutes(1).toMillis();
 
+    private static final long OVERTAKEN_MILLIS = Duration.ofDays(1).toMillis();
+
     /** The home's slice has no IDs. */
     private static final Table FAST = Table.IDS;
 
@@ -36,6 +38,8 @@ public final class EventTimes {
     /** The highest time that may have come before the fifth edition. */
     private long unnotedTo = Marks.NONE;
 
+    private long upgradePosition;
+
     EventTimes(Slice kept) {
         this.kept = kept;
     }
@@ -45,10 +49,7 @@ public final class EventTimes {
         if (event.ts() <= present || !event.op().sees()) {
             return;
         }
-        boolean isFast = event.origin() instanceof Origin origin
-                ? event.ts() > origin.receivedAt() + SKEW_MILLIS
-                : event.is(Flags.UNSURE);
-        if (!isFast) {
+        if (!isFast(event)) {
             present = event.ts();
             return;
         }
@@ -58,9 +59,17 @@ public final class EventTimes {
         }
     }
 
-    /** What a floor must cover to keep this event out. */
+    public static boolean isFast(EventCursor event) {
+        return event.origin() instanceof Origin origin
+                ? event.ts() > origin.receivedAt() + SKEW_MILLIS
+                : event.is(Flags.UNSURE);
+    }
+
+    /** What a floor must cover to keep this event out, and those that it may have overtaken. */
     public static Times timesOf(EventCursor event) {
-        return event.is(Flags.UNSURE) ? Times.only(event.ts()) : Times.upTo(event.ts());
+        return event.is(Flags.UNSURE)
+                ? new Times(Marks.NONE, event.ts() - OVERTAKEN_MILLIS, event.ts())
+                : Times.upTo(event.ts());
     }
 
     /** All that the links of the identifier with this key may have had, given the highest. */
@@ -71,22 +80,29 @@ public final class EventTimes {
                 : Times.upTo(highest);
     }
 
-    void follow(Policy before, Policy next) {
+    /** Where the fifth edition began. */
+    public long upgradePosition() {
+        return upgradePosition;
+    }
+
+    void follow(Policy before, Policy next, long position) {
         if (!before.edition().isAtLeast(Edition.FIFTH)) {
             boolean isNew = next.editionSince() == 0;
+            upgradePosition = isNew ? 0 : position;
             present = isNew ? Marks.NONE : next.editionSince() + SKEW_MILLIS;
             unnotedTo = isNew ? Marks.NONE : next.editionSince() + Event.UNSURE_AHEAD_MILLIS_MAX;
         }
     }
 
     void writeTo(ByteWriter out) {
-        out.zigzag(present).varint(sweptTo).zigzag(unnotedTo);
+        out.zigzag(present).varint(sweptTo).zigzag(unnotedTo).varint(upgradePosition);
     }
 
     void restore(ByteReader in) {
         present = in.zigzag();
         sweptTo = in.varint();
         unnotedTo = in.zigzag();
+        upgradePosition = in.varint();
     }
 
     private void noteFast(long key, Times more) {

@@ -20,10 +20,6 @@ public record Times(long allUpTo, long spanStart, long last) {
         return new Times(ts, ts, ts);
     }
 
-    public static Times only(long ts) {
-        return new Times(Marks.NONE, ts, ts);
-    }
-
     public Times and(Times other) {
         long covered = Math.max(allUpTo, other.allUpTo);
         long end = Math.max(last, other.last);

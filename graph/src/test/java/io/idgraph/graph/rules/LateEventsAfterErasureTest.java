@@ -19,6 +19,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LateEventsAfterErasureTest {
     private static final long NOW = 1_767_225_600_000L;
@@ -104,8 +106,9 @@ class LateEventsAfterErasureTest {
         assertThat(back.status(event(Op.UNSUPPRESS, "new", NOW + 60, ADA))).isEqualTo(Status.APPLIED);
     }
 
-    @Test
-    void anErasureThatWasRefusedBeforeTheUpgradeStaysRefusedAfterASplit() {
+    @ParameterizedTest
+    @ValueSource(strings = {"ticket", "revert-new-1"})
+    void anErasureThatWasRefusedBeforeTheUpgradeStaysRefusedAfterASplit(String id) {
         tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
         tenant.apply(
                 link(NOW, "login:cy", "cookie:own"),
@@ -113,7 +116,7 @@ class LateEventsAfterErasureTest {
                 event(Op.RELEASE, "r", NOW, ADA, "cookie:c"));
         assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
         tenant.home.changePolicy(PolicyChange.upgrade(NOW + 1));
-        tenant.apply(event(Op.UNLINK, "u", NOW + 2, ADA, "cookie:c"));
+        tenant.apply(event(Op.UNLINK, id, NOW + 2, ADA, "cookie:c"));
 
         assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
         assertThat(tenant.status(request("cookie:own", NOW))).isEqualTo(Status.APPLIED);

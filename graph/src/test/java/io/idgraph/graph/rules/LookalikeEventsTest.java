@@ -208,6 +208,15 @@ class LookalikeEventsTest {
         assertThat(tenant.status(link(NOW + 11 * DAY, PAIR))).isEqualTo(Status.APPLIED);
     }
 
+    @Test
+    void anOvertakenEventOfHerFastDeviceBringsNobodyBack() {
+        receive(NOW, flagged(Flags.UNSURE, NOW + 20 * DAY, PAIR), event(Op.ERASE, "e", NOW, PAIR[0]));
+
+        assertThat(tenant.status(flagged(Flags.UNSURE, NOW + 10 * DAY, PAIR))).isEqualTo(Status.ERASED);
+        assertThat(tenant.status(link(NOW + 10 * DAY, PAIR))).isEqualTo(Status.ERASED);
+        assertThat(tenant.status(link(NOW + 20 * DAY - 1, PAIR))).isEqualTo(Status.ERASED);
+    }
+
     /** Positions leap at every restore or recovery. */
     private LocalTenant recovered() {
         LocalTenant copy = tenant.restoredCopy();

@@ -112,9 +112,14 @@ final class Claims {
         }
     }
 
-    void retry(Pair keys) {
+    void retry(Pair keys, Event retry) {
         Claim claim = find(keys);
         if (claim != null && claim.isHeld()) {
+            if (claim.reason == HoldReason.UNCONFIRMED
+                    && retry.saysItWas("new")
+                    && claim.ends().stream().allMatch(end -> end.profile.cuts().isEmpty())) {
+                claim.doubted &= holds.isDoubtful(claim, claim.first);
+            }
             attempt(claim, false);
         }
     }

@@ -54,7 +54,12 @@ record Holds(Policy policy) {
                 && claim.ends().stream()
                         .anyMatch(end -> end.profile.count("email") == 0 && end.profile.count("login") > 0);
         boolean isExcused = givesAFirstEmail && !(claim.deferred && claim.second.isEmailOrPhone());
-        if (!isVouchedFor && (claim.doubted || (bringsASecond && !isExcused))) {
+        boolean outweighsDoubt = givesAFirstEmail
+                && claim.ends().stream()
+                        .noneMatch(end -> end.isEmailOrPhone()
+                                || (end.profile.count("email") == 0
+                                        && Objects.requireNonNull(end.profile.oldestLogin).match != null));
+        if (!isVouchedFor && ((claim.doubted && !outweighsDoubt) || (bringsASecond && !isExcused))) {
             return HoldReason.UNCONFIRMED;
         }
         boolean replacesACutEmail = claim.deferred
