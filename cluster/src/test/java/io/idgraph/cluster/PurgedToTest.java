@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever comes again, and whichever node is away, no file has values that the tenant calls purged. */
 @Tag("long")
@@ -70,6 +71,17 @@ class PurgedToTest extends PurgeFixture {
         cluster.write("n0", shop, ERASURE);
         assertThat(ada.onNodes()).isNotEmpty();
         awaitPurge(shop, erasure);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the log always has her newest redelivery", withExceptions = AssertionError.class)
+    void herOwnSteadyRedeliveriesDoNotHoldItBack() {
+        TenantEntry shop = tenantWithAda(1);
+        long erasure = eraseAda(shop);
+        within(Duration.ofMinutes(1), () -> {
+            cluster.write("n0", shop, HERS.getFirst());
+            return fixture.describe(shop).purgedTo() >= erasure;
+        });
     }
 
     @Test
