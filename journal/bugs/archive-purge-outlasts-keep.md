@@ -26,3 +26,6 @@ that much. It commits that moment, with the archive's folder, and the purge late
 the erasure and the purge. Only the second option, or rewriting a day of log objects for each purge, would give that.
 
 A last look before 0.5.0 found no cheaper way, so it stays open for short hours.
+
+Since then, [thinning](set-aside-tenant-stops-pruning.md) can rewrite log objects. It is not used here: hourly purges would pull a day of the whole cluster's log through one node each hour,
+and the erasing tenant would still need a snapshot between each erasure and its purge.

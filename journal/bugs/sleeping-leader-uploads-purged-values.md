@@ -1,7 +1,7 @@
 # A leader that had slept uploaded purged values
 
 - **Found by** a review of purges.
-- **It showed** in a simulated pause of five hours. The object had the date of the waking, and outlived `archive_purged_to`.
+- **It showed** in a simulated pause of five hours. Values that had been pruned were in the archive again, in an object with a new date.
 - **Cause:** a leader shipped its log on its own belief that it led.
 - **Fix:** one that has shipped nothing for 20 seconds first asks a quorum.
 - **Rejected:** asking before every upload, since the last node of a dying cluster must still save its records.

@@ -5,4 +5,4 @@
 - **Cause:** a replica freed its records under the scan.
 - **Fix:** an upload holds them until it ends, or its tenant is deleted.
 - **Cost:** the memory of a slice that has moved is freed that much later.
-- **Test:** `SnapshotRestoreTest.aSnapshotOutlastsAMoveOfItsTenant`.
+- **Test:** `SnapshotRestoreTest.aSnapshotOutlastsAMoveOfItsReplica`.

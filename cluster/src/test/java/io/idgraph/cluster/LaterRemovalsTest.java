@@ -13,6 +13,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.TimeLimit;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored tenant lacks what its source removed later, and differs from it in nothing else. */
 class LaterRemovalsTest {
@@ -129,6 +131,26 @@ class LaterRemovalsTest {
 
         Set<String> kept = identifiersOf(fixture, shop);
         assertThat(identifiersOf(fixture, copy)).hasSameSizeAs(kept).isEqualTo(kept);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a sweep that raises no horizon leaves no trace in the removals",
+            withExceptions = AssertionError.class)
+    void whatExpiredBelowAWithdrawnHorizonInALostLogStaysAway() {
+        TenantEntry shop = shopWithOldCookies(1, PEOPLE);
+        callOffSweep(shop, 300);
+        List<String> older = fixture.store().names();
+        expireCookiesAfter(7);
+        cluster.world.runFor(2 * ARCHIVING_MILLIS);
+        RestoreFixture target = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
+        ArchiveScenes.objects(target, "/log/").stream()
+                .filter(name -> !older.contains(name))
+                .forEach(target.store()::lose);
+
+        TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.ALL));
+
+        assertThat(identifiersOf(target, copy)).hasSize(PEOPLE);
     }
 
     @Test

@@ -225,6 +225,7 @@ class PurgeTest extends PurgeFixture {
         cluster.world.runFor(1_000);
         long erasure = erase(shop, 4);
         assertThat(cluster.leaderOfHome(shop)).isEqualTo("n2");
+
         cluster.world.machine("n2").pause();
         cluster.world.network().setFilter(message -> !message.to().equals("n2"));
         for (int hour = 0; hour < 5; hour++) {
@@ -232,8 +233,10 @@ class PurgeTest extends PurgeFixture {
             jumpClocks(1);
         }
 
+        assertThat(ada.inArchive()).isEmpty();
         cluster.world.machine("n2").resume();
         cluster.world.runFor(1_000);
+        assertThat(ada.inArchive()).isEmpty();
         cluster.world.network().setFilter(_ -> true);
 
         within(Duration.ofMinutes(8), () -> fixture.describe(shop).archivePurgedTo() == erasure);

@@ -12,6 +12,7 @@ import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,25 +106,35 @@ class SnapshotRestoreTest {
     }
 
     @Test
-    void aSnapshotOutlastsAMoveOfItsTenant() {
+    void aSnapshotOutlastsAMoveOfItsReplica() {
         var moving = new RestoreFixture();
         TenantEntry shop = moving.tenant("shop", 1);
         moving.cluster.write(
                 "n0",
                 shop,
-                IntStream.range(0, 2_000)
+                IntStream.range(0, 14_000)
                         .mapToObj(i -> TestCluster.link(1, "login:" + i, "cookie:" + "c".repeat(200) + i))
                         .toArray(Event[]::new));
 
+        moving.cluster.world.addMachine("n3");
+        moving.cluster.start("n3");
+        moving.cluster.world.runFor(30_000);
+        String leader = moving.cluster.leaderOfHome(shop);
         CompletableFuture<JobProgress> taking = moving.beginLoneSnapshot("n1", shop);
-        moving.cluster.world.runUntil(() -> moving.store().names().size() > 3, 60_000);
+        moving.cluster.world.runUntil(
+                () -> !ArchiveScenes.objects(moving, "/tenants/").isEmpty(), 60_000);
+        String begun = ArchiveScenes.objects(moving, "/tenants/").getFirst().replaceFirst("/[^/]*$", ".");
         moving.store().setDelayMillisMax(20_000);
 
-        int home = shop.home() % 4 + 1;
-        moving.cluster.moveHome(shop, home, List.of(home));
+        List<String> others = Stream.of("n0", "n1", "n2", "n3")
+                .filter(node -> !node.equals(leader))
+                .toList();
+        moving.cluster.wish(new Change.ReplicasWanted(shop.home(), others));
+        assertThat(moving.cluster.world.runUntil(
+                        () -> moving.cluster.node(leader).replicas().group(shop.home()) == null, 60_000))
+                .isTrue();
         assertThat(taking).isNotDone();
 
-        String begun = ArchiveScenes.objects(moving, "/tenants/").getFirst().replaceFirst("/[^/]*$", ".");
         assertThat(moving.cluster.world.await(taking, 600_000).failures()).isEmpty();
         assertThat(ArchiveScenes.objects(moving, begun)).hasSize(1);
         RestoreFixture target = moving.elsewhere();

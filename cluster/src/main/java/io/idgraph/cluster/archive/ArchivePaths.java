@@ -62,7 +62,7 @@ public final class ArchivePaths {
         return number(cluster) + "/succeeded";
     }
 
-    /** @param heir 0 if it has no folder anywhere */
+    /** The heir is 0 if it has no folder anywhere. */
     public static String succeeded(long cluster, long heir) {
         return succeeded(cluster) + (heir == 0 ? "" : "-" + number(heir));
     }

@@ -24,7 +24,7 @@ public record Fork(long cluster, long objects, long era) {
                         .toList());
     }
 
-    /** @param lineages those that the restore has made */
+    /** Takes the lineages that the restore has made. */
     public CompletableFuture<Void> save(Archive archive, List<Long> lineages) {
         return archive.put(name(), new ByteWriter().u8(FORMAT).list(lineages, (lineage, out) -> out.i64(lineage)));
     }

@@ -3,12 +3,14 @@ package io.idgraph.cluster.census;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Fork;
 import io.idgraph.cluster.archive.OwnFolders;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.census.ReachSearch.Sought;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupCatalog;
@@ -17,6 +19,8 @@ import io.idgraph.control.api.CensusResult.Finding;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
+import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
@@ -42,6 +46,7 @@ final class CensusArchive {
     private final Archives archives;
     private final BackupCatalog backups;
     private final NewEras eras;
+    private final Directory directory;
     private final Deletions deletions;
     private final Censuses censuses;
 
@@ -58,6 +63,7 @@ final class CensusArchive {
         deletions = context.directory().deletions();
         censuses = context.directory().censuses();
         eras = new NewEras(context);
+        directory = context.directory();
     }
 
     /** One that no other restore has got or is seen to have leapt to, whatever the clocks say. It is 0 without an archive. */
@@ -70,7 +76,21 @@ final class CensusArchive {
         return archive.clusters()
                 .thenCompose(all -> Sweep.over(all, 1, cluster -> readSnapshots(archive, cluster, tenants, found)))
                 .thenCompose(_ -> eras.claimAtOnce(
-                        archive, found.values().stream().map(Leap::eraOf).reduce(onRecord, Math::max)));
+                        archive, found.values().stream().map(Leap::eraOf).reduce(onRecord, Math::max)))
+                .thenCompose(era -> noteForks(archive, era).thenApply(_ -> era));
+    }
+
+    /** The cluster whose disks these are may still be running. */
+    private CompletableFuture<Void> noteForks(Archive archive, long era) {
+        if (backups.setting().writes() || directory.level() < Levels.SECOND) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return archive.clusters()
+                .thenCompose(all -> Sweep.over(
+                        all,
+                        1,
+                        cluster -> LogObjectName.count(archive, cluster)
+                                .thenCompose(objects -> new Fork(cluster, objects, era).save(archive, List.of()))));
     }
 
     /**

@@ -6,6 +6,7 @@ import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.restore.Base;
+import io.idgraph.cluster.restore.OutlivedForks;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
 import io.idgraph.control.api.Levels;
@@ -92,7 +93,10 @@ record ArchiveFindings(
                         && found.passedOver().stream()
                                 .allMatch(later -> later.equals(base.folder())
                                         || (folders.isWriting() && later.cluster() == folders.own()));
-                return ArchivedTenant.withLog(loop, scratch, folders.archive(), base)
+                return forkBefore(base)
+                        .thenCompose(doubt -> ArchivedTenant.withLog(loop, scratch, folders.archive(), base)
+                                .thenApply(
+                                        loaded -> doubt.map(loaded::doubtedFor).orElse(loaded)))
                         .thenApply(best -> {
                             boolean isEmpty = best.run().end() == 0;
                             if (isEmpty) {
@@ -107,6 +111,20 @@ record ArchiveFindings(
                                     level);
                         });
             });
+        }
+
+        /** Another cluster's folder may be a drill's. */
+        private CompletableFuture<Optional<String>> forkBefore(Base base) {
+            return folders.ownClusters().contains(base.cluster())
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : patience.with(() -> new OutlivedForks(folders.archive(), folders.registers())
+                                    .find(tenant.name()::equals))
+                            .thenApply(heirs -> heirs.stream()
+                                    .filter(heir -> heir.cluster() == base.cluster()
+                                            && (folders.ownClusters().contains(heir.source())
+                                                    || folders.mayFollowBackup(heir.source())))
+                                    .findFirst()
+                                    .map(OutlivedForks.Heir::doubt));
         }
 
         /** Only the first folder to list it can have that. A restored tenant was not born empty. */

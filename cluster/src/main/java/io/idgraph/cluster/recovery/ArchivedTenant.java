@@ -41,6 +41,10 @@ record ArchivedTenant(Archive archive, Base base, ArchivedLog log, ArchivedRun r
                 && record.link().previous() == run.digest().orElse(base.digest());
     }
 
+    ArchivedTenant doubtedFor(String reason) {
+        return new ArchivedTenant(archive, base, log, run.endedBy(reason));
+    }
+
     void close() {
         log.close();
     }
