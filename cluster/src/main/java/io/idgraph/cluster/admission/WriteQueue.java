@@ -111,7 +111,8 @@ public final class WriteQueue {
 
     /** Whether a revert's holds may be in the log without their retries, so that repair would judge out of order. */
     public boolean isMidRetrial() {
-        return retractions.head() instanceof Write first && first.isMidRetrial();
+        Write first = retractions.head();
+        return first != null && first.isMidRetrial();
     }
 
     public boolean hasErasures() {

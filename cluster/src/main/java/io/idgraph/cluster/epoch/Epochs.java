@@ -111,7 +111,8 @@ public final class Epochs {
 
     /** Puts an erasure first that another leader has begun, or whose write has failed since. */
     public void resumeErasure(HomeReplica home) {
-        if (home.rules().erasures().begun() instanceof EventBatch erasure && !isMidErasure() && !isBusy()) {
+        EventBatch erasure = home.rules().erasures().begun();
+        if (erasure != null && !isMidErasure() && !isBusy()) {
             erasing = List.of(putFirst(erasure, home));
             erasing.getFirst().setTimeless(true);
         }

@@ -120,7 +120,8 @@ final class Barring {
     /** A floor's gap is for her return, and not for the late events of her fast device. */
     private static void noteTimeInGaps(Home home, EventCursor link) {
         for (int i = 0; i < link.identifierCount(); i++) {
-            if (home.erasures().floorOf(link.array(), link.identifierOffset(i)) instanceof Floor floor
+            Floor floor = home.erasures().floorOf(link.array(), link.identifierOffset(i));
+            if (floor != null
                     && floor.state() != Floor.State.RETURNED
                     && link.ts() <= floor.ts()
                     && !floor.times().include(link.ts())) {

@@ -262,8 +262,8 @@ public final class Erasures {
         int leftOut = 0;
         for (int i = 0; event.ts() <= highestFloor && i < event.identifierCount(); i++) {
             int offset = event.identifierOffset(i);
-            if (floorOf(event.array(), offset) instanceof Floor floor
-                    && floor.times().include(event.ts())) {
+            Floor floor = floorOf(event.array(), offset);
+            if (floor != null && floor.times().include(event.ts())) {
                 leftOut |= PackedIdentifier.countsAs(event.array(), offset).isPerson()
                         ? (1 << event.identifierCount()) - 1
                         : 1 << i;

@@ -60,9 +60,8 @@ public final class EventTimes {
     }
 
     public static boolean isFast(EventCursor event) {
-        return event.origin() instanceof Origin origin
-                ? event.ts() > origin.receivedAt() + SKEW_MILLIS
-                : event.is(Flags.UNSURE);
+        Origin origin = event.origin();
+        return origin != null ? event.ts() > origin.receivedAt() + SKEW_MILLIS : event.is(Flags.UNSURE);
     }
 
     /** What a floor must cover to keep this event out, and those that it may have overtaken. */

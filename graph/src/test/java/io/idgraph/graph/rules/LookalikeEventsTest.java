@@ -217,6 +217,23 @@ class LookalikeEventsTest {
         assertThat(tenant.status(link(NOW + 20 * DAY - 1, PAIR))).isEqualTo(Status.ERASED);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "an ID does not say whether it came before the erasure",
+            withExceptions = AssertionError.class)
+    void aNewStampDoesNotJoinHerToHerPhonesNextHolder() {
+        String[] old = {PAIR[0], "phone:+14155550163"};
+        tenant.apply(
+                event(Op.LINK, "l", NOW, old),
+                event(Op.ERASE, "e", NOW, old[0]),
+                link(NOW + 1, old[0]),
+                link(NOW + 1, old[1]));
+
+        tenant.apply(event(Op.LINK, "l", NOW + 2, old));
+
+        assertThat(tenant.together(old[0], old[1])).isFalse();
+    }
+
     /** Positions leap at every restore or recovery. */
     private LocalTenant recovered() {
         LocalTenant copy = tenant.restoredCopy();

@@ -71,7 +71,8 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
         }
 
         private static long versionOf(Subject subject) {
-            return subject.profile() instanceof ProfileView profile ? profile.version() : 0;
+            ProfileView profile = subject.profile();
+            return profile != null ? profile.version() : 0;
         }
 
         private static Set<Set<Identifier>> pairsOf(Subject subject) {
@@ -90,7 +91,8 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
     }
 
     private static List<Identifier> endsOf(Subject subject, Identifier asked) {
-        List<Identifier> members = subject.profile() instanceof ProfileView profile ? profile.members() : null;
+        ProfileView profile = subject.profile();
+        List<Identifier> members = profile != null ? profile.members() : null;
         return members == null ? List.of(asked) : members;
     }
 
