@@ -7,7 +7,7 @@
 - **Fix.**
   - A peer that makes progress holds a lease on the log (`LogLeases`), up to 16 times the usual limit and a third of the disk's room.
   - `Laggards` has the leader wait for a replica that is being copied, for a learner, and for a slow voter if the cluster has no other node or none has replaced it in five minutes.
-  - The writes go to a third of that replica's rate, which is measured again every 10 seconds. Links get 429 while delays are not enough, or the leased log is nearly full.
+  - The writes go to a third of that replica's rate, which is measured again every 10 seconds. A shard keeps that pace [by refusing writes](paced-write-lands-late.md), as it does while the leased log is nearly full.
 - **Wrong tries.** Waiting for two slow measurements, smoothing the rate, and measuring between a laggard's steps each began too late for `LaggingReplicaTest`.
   The first 10 seconds now delay a write by at most half a second, so one wrong measurement costs little.
 - **Cost.** On three nodes, one slow machine now slows every shard to its own rate. A rebuild that is slower than the writes slows its shard.

@@ -58,8 +58,8 @@ public interface Group {
     /** On a leader, whether a majority of the group are answering, and say that they are seconds behind in applying. */
     boolean areFollowersBehind();
 
-    /** On a leader, whether a replica can catch up only if the writes that may be refused are, for now. */
-    boolean outrunsReplica();
+    /** While a leader slows its writes for a replica to catch up, how far they are ahead of their pace, and at least 1. Otherwise 0. */
+    long paceDebtMillis();
 
     /** A follower may hear of commits some tens of milliseconds late. This asks for them at once, for a short while. */
     void hurry();

@@ -52,6 +52,11 @@ public interface StateMachine {
         return 0;
     }
 
+    /** Whether it refuses work by {@link Group#paceDebtMillis}. Otherwise its proposals are delayed. */
+    default boolean keepsPaceItself() {
+        return false;
+    }
+
     /**
      * The entries that come next, up to {@link #resumeAfterLoss}, are not known to be committed. A lost leader may have
      * put others in their place, and given out what these would. Their work is done before the next snapshot.

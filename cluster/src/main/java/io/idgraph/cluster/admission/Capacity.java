@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -54,6 +55,7 @@ public final class Capacity {
 
     private final PeerRooms peers;
     private final BlockHolds holds;
+    private final Int2ObjectMap<PaceShares> paceShares = new Int2ObjectOpenHashMap<>();
     private final Int2LongMap ceilings = new Int2LongOpenHashMap();
     private Int2ObjectMap<MemorySurvey.Use> largeTenants = Int2ObjectMaps.emptyMap();
     private MemorySurvey survey = MemorySurvey.AMPLE;
@@ -91,7 +93,7 @@ public final class Capacity {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();
             List<String> ignored = in.list(ByteReader::string);
-            Room room = room(shard, tenant, ignored);
+            Room room = room(shard, tenant, ignored).least(isAheadOfPace(shard, tenant) ? Room.PACED : Room.AMPLE);
             return CompletableFuture.completedFuture(
                     (room.forLinks() < lowBytes ? room : Room.AMPLE).writeTo(new ByteWriter()));
         });
@@ -153,7 +155,7 @@ public final class Capacity {
 
     /** Whether the tenant's home should {@link #ask} before it sends more. */
     public boolean isLow(int shard, int tenant) {
-        return room(shard, tenant, true) < lowBytes;
+        return room(shard, tenant, true) < lowBytes || isAheadOfPace(shard, tenant);
     }
 
     public boolean isShortOfDisk(int shard) {
@@ -177,18 +179,30 @@ public final class Capacity {
         }
     }
 
-    /** For links, which a shard refuses while one of its replicas could not otherwise catch up. */
-    public void requireReplicasInReach(int shard) {
-        if (outrunsReplica(shard)) {
-            throw new ServiceException(
-                    Failure.OVERLOADED,
-                    "a shard of this tenant takes fewer links until one of its replicas has caught up");
+    /** Whether the tenant must wait, so that one of the shard's replicas can catch up. */
+    public boolean isAheadOfPace(int shard, int tenant) {
+        long debtMillis = paceDebtMillis(shard);
+        return debtMillis > 0 && !sharesOf(shard).admits(tenant, debtMillis, loop.millis());
+    }
+
+    /** For all that a tenant adds to a shard's log. */
+    public void countTowardsPace(int shard, int tenant, int bytes) {
+        if (isPaced(shard)) {
+            sharesOf(shard).count(tenant, bytes, loop.millis());
         }
     }
 
-    public boolean outrunsReplica(int shard) {
+    public boolean isPaced(int shard) {
+        return paceDebtMillis(shard) > 0;
+    }
+
+    private long paceDebtMillis(int shard) {
         Group group = replicas.group(shard);
-        return group != null && group.outrunsReplica();
+        return group == null ? 0 : group.paceDebtMillis();
+    }
+
+    private PaceShares sharesOf(int shard) {
+        return paceShares.computeIfAbsent(shard, (int _) -> new PaceShares());
     }
 
     public static ServiceException outOfRoom() {

@@ -13,6 +13,13 @@ public record Room(long forLinks, long forCopies, long forRetractions, long forB
     public static final Room AMPLE = new Room(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     static final Room NONE = new Room(0, 0, 0, 0);
 
+    /** On a shard that refuses the tenant's links until a replica has caught up. No shortage is so deep. */
+    static final Room PACED = new Room(Long.MIN_VALUE / 4, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    public boolean isPaced() {
+        return forLinks == PACED.forLinks;
+    }
+
     static Room read(ByteReader in) {
         return new Room(in.zigzag(), in.zigzag(), in.zigzag(), in.zigzag());
     }

@@ -73,13 +73,13 @@ final class MixedWrites {
             WriteQueue.NodeBudget budget = sequencers.budget();
             IntFunction<@Nullable Sequencer> sequencerOf = sequencers.of(shard);
             boolean hasQuotas = context.directory().hasWriteQuota();
-            boolean takesLinks = !context.capacity().outrunsReplica(shard.id());
+            boolean isPaced = context.capacity().isPaced(shard.id());
             long leastRoom = context.capacity().leastRoom(shard.id());
             for (int part = 0; part < call.parts(); part++) {
                 Sequencer sequencer = call.isQueued(part) ? null : sequencerOf.apply(call.tenant(part));
                 long needed = budget.weight() + weight + 2 * PART_WEIGHT_MAX;
                 if (sequencer != null
-                        && takesLinks
+                        && !(isPaced && context.capacity().isAheadOfPace(shard.id(), call.tenant(part)))
                         && weights[part] <= PART_WEIGHT_MAX
                         && (leastRoom > needed || context.capacity().room(shard.id(), call.tenant(part), true) > needed)
                         && (!hasQuotas
@@ -89,6 +89,9 @@ final class MixedWrites {
                                                 shard.tenant(call.tenant(part)),
                                                 sequencer.bytesInFlight() + call.byteSize(part)))
                         && sequencer.admitPastQueue(call.byteSize(part), call.spelling(part))) {
+                    if (isPaced) {
+                        context.capacity().countTowardsPace(shard.id(), call.tenant(part), call.byteSize(part));
+                    }
                     parts.set(part);
                     sequencerOfPart[part] = sequencer;
                     bytes += call.byteSize(part);

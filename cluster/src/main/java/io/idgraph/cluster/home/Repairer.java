@@ -20,7 +20,6 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Turns the tasks that the rules have queued into ordinary block, part and retry events. A task leaves the replicated
@@ -88,10 +87,10 @@ final class Repairer {
         Futures.forward(saved, block.result());
         return sequencer
                 .admitBlocks(block, hubs -> sequencer.inquire(home, planner -> planner.resolve(hubs, false)))
-                .handle((_, refusal) -> refusal == null
+                .handle((_, refusal) -> refusal == null)
+                .thenCompose(fits -> fits
                         ? thoseThatFit(home, events, next + 1, saved)
-                        : thoseThatFit(home, without(next, events), next, saved))
-                .thenCompose(Function.identity());
+                        : thoseThatFit(home, without(next, events), next, saved));
     }
 
     private static EventBatch without(int index, EventBatch events) {

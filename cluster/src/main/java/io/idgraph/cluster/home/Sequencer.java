@@ -1,6 +1,7 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.admission.BlockScales;
+import io.idgraph.cluster.admission.Room;
 import io.idgraph.cluster.admission.Write;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.api.Editions;
@@ -28,6 +29,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.InternalErrors;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
@@ -48,6 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final long RETRY_MILLIS = 50;
+    private static final int UNPACED_CURE_BYTES_MAX = 4 << 10;
     private static final int EAGER_TICKS = 10;
     private static final long IDLE_EPOCH_BYTES_MAX = 16 << 10;
 
@@ -102,12 +105,19 @@ public final class Sequencer {
 
     private void requireRoomFor(EventBatch batch, long weight, long growth) {
         context.capacity().requireDiskFor(shard.id());
-        if (batch.hasLinks()) {
-            context.capacity().requireReplicasInReach(shard.id());
+        Room onSlices = sender.rooms().least(tenant.ownership().require());
+        if ((batch.hasLinks() || batch.byteSize() > UNPACED_CURE_BYTES_MAX)
+                && (onSlices.isPaced()
+                        || context.capacity()
+                                .isAheadOfPace(shard.id(), tenant.ref().id()))) {
+            askForTick.run();
+            throw new ServiceException(
+                    Failure.OVERLOADED,
+                    "a shard of this tenant takes fewer writes until one of its replicas has caught up");
         }
         long room = Math.min(
                 context.capacity().room(shard.id(), tenant.ref().id(), batch.hasLinks()),
-                sender.rooms().least(tenant.ownership().require()).of(batch.hasLinks()));
+                onSlices.of(batch.hasLinks()));
         if (!queue.fitsIn(room, batch, growth)) {
             chores.noteShortage();
             askForTick.run();
@@ -156,6 +166,8 @@ public final class Sequencer {
 
     private void enqueue(Write write) {
         requireRoomFor(write.batch(), write.weight(), write.growth());
+        context.capacity()
+                .countTowardsPace(shard.id(), tenant.ref().id(), write.batch().byteSize());
         queue.add(write);
         eagerTicks = EAGER_TICKS;
         advance();

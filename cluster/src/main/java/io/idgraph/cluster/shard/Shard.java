@@ -309,6 +309,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public boolean keepsPaceItself() {
+        return true;
+    }
+
+    @Override
     public boolean isBehind() {
         return context.scheduler().isBehind();
     }

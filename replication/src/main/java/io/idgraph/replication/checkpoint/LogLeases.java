@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogLeases {
     /**
+     * What one peer holds.
+     *
      * @param index the peer needs the entries after it
      * @param fetchedBytes how much of checkpoints it has been sent
      */

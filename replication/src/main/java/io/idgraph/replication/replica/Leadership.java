@@ -1,6 +1,7 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -303,7 +304,8 @@ final class Leadership {
 
     private void appendWhenDue(long lastIndex) {
         long waitMillis = pacer.dueMillis(proposals.oldestMillis()) - context.now();
-        if (waitMillis > 0) {
+        StateMachine machine = applier.machine();
+        if (waitMillis > 0 && machine != null && !machine.keepsPaceItself()) {
             awaitsPacer = true;
             context.loop().schedule(waitMillis, () -> {
                 awaitsPacer = false;
@@ -329,8 +331,8 @@ final class Leadership {
                 : List.of();
     }
 
-    boolean outrunsReplica() {
-        return isLeasedLogNearlyFull || pacer.isOverrun(context.now());
+    long paceDebtMillis() {
+        return isLeasedLogNearlyFull ? Long.MAX_VALUE : pacer.debtMillis(context.now());
     }
 
     private void reconcile() {

@@ -14,7 +14,7 @@ final class Pacer {
     private static final long DELAY_MILLIS_MAX = 500;
     private static final long NEEDED_DELAY_MILLIS_MAX = 2_000;
 
-    /** Writes that could not be delayed enough are owed for, up to this long. */
+    /** Writes that are ahead of the pace are owed for, up to this long. */
     private static final long DEBT_MILLIS_MAX = 10_000;
 
     /** A replica that is this many times slower than the writes is stuck, and no pace would help it. */
@@ -65,9 +65,8 @@ final class Pacer {
         return isPacing() ? Math.min((long) dueMillis, proposedMillis + delayMillisMax) : proposedMillis;
     }
 
-    /** Whether delays alone do not hold the writes to the pace. */
-    boolean isOverrun(long now) {
-        return isPacing() && dueMillis - now > NEEDED_DELAY_MILLIS_MAX;
+    long debtMillis(long now) {
+        return isPacing() ? Math.max(1, (long) dueMillis - now) : 0;
     }
 
     void appended(long lastIndex, long added, long now) {

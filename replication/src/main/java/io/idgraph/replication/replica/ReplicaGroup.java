@@ -105,9 +105,9 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
-    public boolean outrunsReplica() {
+    public long paceDebtMillis() {
         Leadership leadership = replica.openLeadership();
-        return leadership != null && leadership.outrunsReplica();
+        return leadership == null ? 0 : leadership.paceDebtMillis();
     }
 
     @Override
