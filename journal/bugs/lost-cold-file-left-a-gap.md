@@ -5,4 +5,4 @@
 - **Cause:** the blocks still had the file's records, so the copy from the peers left them out. A later file existed, so they were not filed again either.
 - **Fix:** the copy fetches all that lies before the replica's newest run.
 - **Cost:** a node with cold files always lists its peers' at its start.
-- **Test:** `ColdHistoryTest.soIsAFileThatWasLostWhileTheBlocksHadItsRecords`.
+- **Test:** `RecentColdFileTest`.

@@ -5,4 +5,4 @@
 - **Cause:** a node without shards counted as ready even without a control leader, so that gateways outlast its absence.
 - **Fix:** only one that the directory lists does.
 - **Cost:** a new node is not ready while the control group is down.
-- **Test:** `NodeHealthTest.aJoinerThatOnlyReachesOtherOutsidersIsNotReady`.
+- **Test:** `NodeHealthTest.aJoinerThatNobodyHasLetInIsNotReady`.

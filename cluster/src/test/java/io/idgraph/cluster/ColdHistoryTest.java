@@ -22,7 +22,6 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,24 +126,6 @@ class ColdHistoryTest {
         String leader = cluster.lastingLeaderOfHome(shop);
         cluster.world.machine(leader).drive().corrupt(coldFiles(leader).getFirst(), 5_000);
 
-        assertKeptWholeAfter(shop, 0);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void soIsAFileThatWasLostWhileTheBlocksHadItsRecords(int fromLast) {
-        write(shop, 40);
-        for (String node : List.of("n0", "n1", "n2")) {
-            cluster.world.machine(node).kill();
-            List<String> files = coldFiles(node).stream()
-                    .filter(name -> name.startsWith("cold-changes-"))
-                    .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
-                    .toList();
-            cluster.world.machine(node).drive().corrupt(files.get(files.size() - fromLast), 10);
-            cluster.startStopped();
-            cluster.world.runFor(10_000);
-        }
-        write(shop, 20);
         assertKeptWholeAfter(shop, 0);
     }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.NetworkConditions;
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -31,12 +33,17 @@ class LateSettingsTest extends BackupFixture {
 
     @Test
     void alsoIfItsNodeHasMissedTheLaterOne() {
-        cluster.world.network().isolate(List.of("n2"));
-        cluster.world.runFor(3_000);
-        var early = cluster.node("n2").metering().setQuota(tenant, limitOf(500), Sent.ago(0));
+        String gateway =
+                cluster.node("n2").replicas().group(ShardEntry.CONTROL_GROUP).isLeader() ? "n1" : "n2";
+        var holding = new NetworkConditions(1_000_000, 1_000_000, 0, 0, 1, 1);
+        cluster.world.network().setFilter(sent -> {
+            boolean isHeld = sent.from().equals(gateway) && new SentCall(sent).isRequestFor(Method.CONTROL_CHANGE);
+            cluster.world.network().setConditions(isHeld ? holding : NetworkConditions.HEALTHY);
+            return true;
+        });
+        var early = cluster.node(gateway).metering().setQuota(tenant, limitOf(500), Sent.ago(0));
         cluster.world.runFor(100);
         assertThat(setQuota("n0", tenant, 5, 0)).isNull();
-        cluster.world.network().heal();
         cluster.world.runFor(8_000);
         assertThat(early).isCompletedExceptionally();
         assertThat(quota()).isEqualTo(5);

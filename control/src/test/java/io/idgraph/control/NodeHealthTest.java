@@ -40,13 +40,15 @@ class NodeHealthTest {
     }
 
     @Test
-    void aJoinerThatOnlyReachesOtherOutsidersIsNotReady() {
+    void aJoinerThatNobodyHasLetInIsNotReady() {
         world.addMachine("n3");
-        world.network().isolate(List.of("n2", "n3"));
+        world.network()
+                .setFilter(sent -> sent.lane() != Network.Lane.REPLICATION
+                        || List.of(sent.from(), sent.to()).contains("n3"));
         cluster.start("n3");
 
         assertThat(world.runUntil(health("n3")::isReady, 40_000)).isFalse();
-        world.network().heal();
+        world.network().setFilter(_ -> true);
         assertThat(world.runUntil(health("n3")::isReady, 20_000)).isTrue();
     }
 
