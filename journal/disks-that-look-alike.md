@@ -1,7 +1,8 @@
 # Disks that look alike
 
 Each row has two histories in which the nodes that must decide have the same disks, memory and messages, and which need different
-results. Nobody but their author has tried to refute them yet. A, B and C hold one shard, and *x* is an acknowledged write.
+results. A, B and C hold one shard, and *x* is an acknowledged write that no archive has. A model that tried to refute the rows added that
+condition: an archive [tells the histories apart](bugs/snapshots-ignore-archive.md).
 
 | Case | They must serve | They must wait | Test |
 |---|---|---|---|

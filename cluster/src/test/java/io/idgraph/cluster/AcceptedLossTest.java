@@ -320,6 +320,9 @@ class AcceptedLossTest extends LossFixture {
                 .orElseThrow()
                 .id();
         cluster.moveHome(tenant, successor, List.of(successor));
+        cluster.world.runFor(5_000);
+        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
+                .containsExactly(successor);
         write(tenant, "cookie:after");
         newcomers.forEach(node -> cluster.world.machine(node).kill());
         for (int i = 0; i < backups.size(); i++) {

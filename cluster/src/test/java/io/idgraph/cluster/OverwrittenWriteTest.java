@@ -34,7 +34,9 @@ class OverwrittenWriteTest extends LossFixture {
             }
         });
 
-        assertThat(idOf(tenant, "login:bob")).as("may have been acknowledged").isNotNull();
+        assertThat(idOf(tenant, "login:bob") == null)
+                .as("known to be unacknowledged")
+                .isEqualTo(restores);
     }
 
     @ParameterizedTest

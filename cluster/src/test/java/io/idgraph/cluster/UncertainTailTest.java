@@ -140,6 +140,26 @@ class UncertainTailTest extends LossFixture {
         assertThat(idOf(archive.find("t"), "cookie:after-0")).isNotNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aWriteThatAPowerLossVoidedStaysVoidWhenItsDisksAreRestored(int partitions) {
+        TenantEntry tenant = tenantWithHistory(partitions);
+        String leader = cluster.leaderOfHome(tenant);
+        cluster.starve(node -> !node.equals(leader), shard -> shard == tenant.home());
+        Futures.detach(cluster.service(leader).write(tenant, "", EventBatch.of(List.of(link(1, "cookie:void")))));
+        cluster.world.runFor(200);
+        cluster.nodeMachines().forEach(Machine::losePower);
+        cluster.starve(leader, _ -> false);
+        var backups = backUp();
+        cluster.startStopped();
+        assertThat(idOf(tenant, "cookie:void")).isNull();
+
+        restore(backups);
+
+        assertThat(idOf(tenant, "cookie:void")).isNull();
+        assertThat(idOf(tenant, "cookie:kept")).isNotNull();
+    }
+
     /** Gives the last position that was acknowledged. */
     private long keepOnlyADeposedLeader(TenantEntry tenant, int laterEvents) {
         String leader = cluster.leaderOfHome(tenant);

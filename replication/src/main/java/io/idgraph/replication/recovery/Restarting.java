@@ -96,7 +96,8 @@ public final class Restarting {
             admission.reset();
             owner.checkpoints().cancelWriting();
             owner.checkpoints().cancelFetching();
-            owner.applied().applyUncommitted(new Survivors(present).certainIndex(store), seconds);
+            var survivors = new Survivors(present);
+            owner.applied().applyUncommitted(survivors.certainIndex(store), survivors.haveMostLogs(), seconds);
             base = new CommitPoint(
                     EntryId.ofReopening(restart.generation()), new Membership(restart.members(), List.of()));
         }
