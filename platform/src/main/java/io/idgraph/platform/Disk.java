@@ -70,7 +70,7 @@ public interface Disk {
     /** All zeros if there is none. */
     byte[] lastNote();
 
-    /** Those of the machine's other directories, as they were when this one was opened. */
+    /** Those of the machine's other directories that were newer than this one's when it was opened. */
     List<byte[]> otherNotes();
 
     /** Keeps the era of a restore in the same way. */

@@ -14,6 +14,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,12 +46,16 @@ final class MemoryNote implements AutoCloseable {
             byte[] whereabouts = Whereabouts.of(path);
             file = notes.resolve(UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)) + suffix);
             if (suffix.isEmpty()) {
-                readOthers(notes);
+                readOthers(notes, Files.exists(file) ? Files.getLastModifiedTime(file) : FileTime.from(Instant.MAX));
             }
             channel = OwnerOnly.open(file, CREATE, WRITE);
-            channel.write(ByteBuffer.wrap(whereabouts), Disk.NOTE_BYTES);
-            channel.truncate(Disk.NOTE_BYTES + whereabouts.length);
-            note = Arrays.copyOf(Files.readAllBytes(file), Disk.NOTE_BYTES);
+            byte[] found = Files.readAllBytes(file);
+            note = Arrays.copyOf(found, Disk.NOTE_BYTES);
+            // The file's time must stay that of the last sync.
+            if (!Arrays.equals(whereaboutsIn(found), whereabouts)) {
+                channel.write(ByteBuffer.wrap(whereabouts), Disk.NOTE_BYTES);
+                channel.truncate(Disk.NOTE_BYTES + whereabouts.length);
+            }
             // Last, since closing any descriptor of a file frees the process's lock on it.
             tryLock(channel);
         } catch (IOException e) {
@@ -97,12 +103,14 @@ final class MemoryNote implements AutoCloseable {
         return notes;
     }
 
-    private void readOthers(Path notes) throws IOException {
+    private void readOthers(Path notes, FileTime after) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(notes, other -> !other.equals(file))) {
             for (Path other : files) {
                 try {
                     byte[] bytes = Files.readAllBytes(other);
-                    others.add(Arrays.copyOf(bytes, Disk.NOTE_BYTES));
+                    if (Files.getLastModifiedTime(other).compareTo(after) > 0) {
+                        others.add(Arrays.copyOf(bytes, Disk.NOTE_BYTES));
+                    }
                     deleteIfOrphan(other, bytes);
                 } catch (IOException e) {
                     LOG.debug("Cannot judge {}, which another node may have deleted first", other, e);
@@ -114,14 +122,17 @@ final class MemoryNote implements AutoCloseable {
     }
 
     private static void deleteIfOrphan(Path note, byte[] bytes) throws IOException {
-        if (bytes.length > Disk.NOTE_BYTES
-                && Whereabouts.isKnownToBeGone(Arrays.copyOfRange(bytes, Disk.NOTE_BYTES, bytes.length))) {
+        if (bytes.length > Disk.NOTE_BYTES && Whereabouts.isKnownToBeGone(whereaboutsIn(bytes))) {
             try (FileChannel orphan = FileChannel.open(note, WRITE)) {
                 if (tryLock(orphan)) {
                     Files.delete(note);
                 }
             }
         }
+    }
+
+    private static byte[] whereaboutsIn(byte[] file) {
+        return Arrays.copyOfRange(file, Math.min(Disk.NOTE_BYTES, file.length), file.length);
     }
 
     /** A running node locks its note, which it needs even if its directory is moved away for a while. */

@@ -6,6 +6,7 @@ import io.idgraph.platform.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,14 +44,34 @@ class MemoryNoteTest {
     }
 
     @Test
-    void andSeesTheOthers() throws IOException {
+    void andSeesOthersOnlyWhileTheyAreNewer() throws IOException {
         replaceNote(memory, data, 1);
+        ageNotes();
         replaceNote(memory, Files.createDirectory(data.resolve("other")), 2);
+        ageNotes();
+        for (int opening = 0; opening < 2; opening++) {
+            try (var note = new MemoryNote(memory, data)) {
+                assertThat(note.others())
+                        .singleElement()
+                        .satisfies(other -> assertThat(other).containsOnly(2));
+            }
+        }
+
+        replaceNote(memory, data, 3);
 
         try (var note = new MemoryNote(memory, data)) {
-            assertThat(note.others())
-                    .singleElement()
-                    .satisfies(other -> assertThat(other).containsOnly(2));
+            assertThat(note.others()).isEmpty();
+        }
+    }
+
+    private void ageNotes() throws IOException {
+        try (Stream<Path> files = Files.walk(memory)) {
+            for (Path file : files.toList()) {
+                Files.setLastModifiedTime(
+                        file,
+                        FileTime.from(
+                                Files.getLastModifiedTime(file).toInstant().minusSeconds(60)));
+            }
         }
     }
 

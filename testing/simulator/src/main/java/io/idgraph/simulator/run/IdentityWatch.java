@@ -13,6 +13,7 @@ final class IdentityWatch {
 
     private final Observer observer;
     private final Map<String, Seen> seen = new HashMap<>();
+    private final Map<String, ClusterId> onEarlierDisk = new HashMap<>();
 
     IdentityWatch(Observer observer) {
         this.observer = observer;
@@ -27,16 +28,25 @@ final class IdentityWatch {
     private void look(SimulatedNode node, int loop) {
         ClusterId now = node.cluster(loop);
         Seen before = now == null ? null : seen.put(LoopIds.of(node.name(), loop), new Seen(node.disks(), now));
+        if (loop == 0 && before != null && before.disks() != node.disks()) {
+            onEarlierDisk.put(node.name(), before.cluster());
+        }
         if (now != null
                 && before != null
                 && before.disks() == node.disks()
                 && !before.cluster().agreesWith(now)
-                && !before.cluster().isDrawnAgainFor(now)) {
+                && !(before.cluster().isDrawnAgainFor(now) && wasOnEarlierDisk(node, now))) {
             observer.fail(
                     "a promise was broken: " + node.name() + " went from cluster " + before.cluster() + " to " + now
                             + " unasked",
                     null);
         }
+    }
+
+    /** A founder that went back to before its first start may return to its cluster. */
+    private boolean wasOnEarlierDisk(SimulatedNode node, ClusterId cluster) {
+        ClusterId earlier = onEarlierDisk.get(node.name());
+        return earlier != null && earlier.agreesWith(cluster);
     }
 
     boolean hasSeen(SimulatedNode node) {
