@@ -6,4 +6,4 @@
 - **Cause.** A start on a copy replaced the note in memory, though a sealed node promises nothing.
 - **Fix.** A node that starts sealed leaves the note alone until it takes a plan.
 - **Wrong guess.** The first test passed without the fix, since its helper rebooted the machines.
-- **Test.** `RestoreTest.nodesWhoseMarkedCopiesOnlyWaitedServeAgainOnTheirOwnDisks`.
+- **Test.** `UnfinishedRestoreTest.nodesWhoseMarkedCopiesOnlyWaitedServeAgainOnTheirOwnDisks`.

@@ -6,4 +6,4 @@
   earlier seal. A node that the plan left out stays out, since its directory may be of another history.
 - **Rejected.** Going back to the old ID until the new directory arrives only moves the line between the nodes.
 - **Left.** Level 1 has no room for them. A third mark in a row without a plan forgets the first.
-- **Test.** `RestoreTest.aNodeThatMissedThePlanGathersWithTheOthersWhenAllAreMarkedAgain`, `oneThatThePlanLeftOutDoesNot`.
+- **Test.** `UnfinishedRestoreTest.aNodeThatMissedThePlanGathersWithTheOthersWhenAllAreMarkedAgain`, `oneThatThePlanLeftOutDoesNot`.

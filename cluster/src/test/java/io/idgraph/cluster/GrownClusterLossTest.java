@@ -12,6 +12,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.replication.Stall;
 import io.idgraph.simulated.Drive;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,29 @@ class GrownClusterLossTest extends GrownClusterFixture {
         cluster.world.runFor(10_000);
         assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
                 .containsExactly(successor);
+
+        NEWCOMERS.forEach(node -> mark(node, true));
+        restoreFounders(backups);
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(40_000);
+
+        assertThat(idOf(tenant, "cookie:after")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its home still keeps that shard's last write set",
+            withExceptions = CompletionException.class)
+    void norDoesOneThatHasOnlyJustLeftIt() {
+        int successor = grow();
+        List<Drive.Image> backups = backUpFoundersWithHome();
+        write(tenant, "cookie:after");
+        cluster.moveHome(tenant, successor, List.of(tenant.home()));
+        cluster.wish(tenant, successor, List.of(successor));
+        while (cluster.call("n3", service -> service.describe(tenant)).shards().contains(tenant.home())) {
+            cluster.world.runFor(1);
+        }
+        NEWCOMERS.forEach(node -> cluster.world.machine(node).kill());
 
         NEWCOMERS.forEach(node -> mark(node, true));
         restoreFounders(backups);

@@ -6,12 +6,15 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.JobProgress;
+import io.idgraph.cluster.api.RestoreProgress;
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +83,28 @@ class InterruptedRestoreTest {
 
         assertThat(faults).isGreaterThan(3);
         assertThat(target.export(target.find("shop"))).isEqualTo(source.export(shop));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5, 20, 100, 400})
+    void twoRestoresOfEverythingAtOnceLeaveOutNoTenant(int millisApart) {
+        List<String> names = IntStream.range(0, 20).mapToObj(i -> "t" + i).toList();
+        names.forEach(name -> source.cluster.write("n0", source.tenant(name, 1), history(0, 5)));
+        source.archive();
+        RestoreFixture target = source.elsewhere();
+
+        String first = target.begin("n0", RestoreRequest.ofAll(RestoreFixture.URL));
+        target.cluster.world.runFor(millisApart);
+        String second = target.begin("n1", RestoreRequest.ofAll(RestoreFixture.URL));
+
+        assertThat(List.of(target.await("n2", first), target.await("n2", second)))
+                .anySatisfy(run -> assertThat(run.results())
+                        .hasSize(names.size() + 1)
+                        .extracting(RestoreProgress.Result::error)
+                        .containsOnlyNulls());
+        assertThat(names)
+                .allSatisfy(name ->
+                        assertThat(target.export(target.find(name))).isEqualTo(source.export(source.find(name))));
     }
 
     @Test

@@ -10,11 +10,15 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold restores of copies that do not name the archive, or the folder, which has the rest of their history. */
 class LateArchiveTest extends ColdRestoreFixture {
@@ -168,6 +172,24 @@ class LateArchiveTest extends ColdRestoreFixture {
         assertThat(List.of(has("shop", "login:since"), has("new", "login:new"))).containsOnly(true);
         assertThat(idOf(archive.restore(RestoreFixture.one("shop", "copy", 0)), "login:last"))
                 .isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the drill's folder looks like a history that the restore lost",
+            withExceptions = CompletionException.class)
+    void movingToTheArchiveOfADrillSetsNothingAside() {
+        restoreBackup();
+        archive.archive();
+        RestoreFixture drill = archive.elsewhere();
+        drill.restore(RestoreFixture.one("shop", "shop", 0));
+        drill.cluster.call(
+                "n0", _ -> drill.cluster.node("n0").backups().set("/drill", OptionalLong.empty(), TimeLimit.NONE));
+        drill.snapshotAll();
+        drill.cluster.world.store("/drill").copyTo(cluster.world.store("/drill"));
+        setArchive("/drill");
+
+        assertThat(has("shop", "login:ada")).isTrue();
     }
 
     @Test

@@ -7,13 +7,8 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.identity.ClusterId;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.replication.Counters;
-import io.idgraph.replication.Group;
 import io.idgraph.replication.Holding;
-import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Futures;
-import io.idgraph.simulated.Drive;
-import io.idgraph.simulated.Machine;
-import io.idgraph.simulated.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,16 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Directories that are marked with one token go on as a new cluster. */
-class RestoreTest {
-    private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
-    private static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4");
-    private static final long HOUR_MILLIS = 3_600_000;
-
-    private BareCluster cluster;
-    private World world;
-    private ClusterId source;
-    private TenantEntry shop;
-
+class RestoreTest extends MarkedNodesFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneBackupRestoredTwiceWithOneTokenGivesTwoClusters(boolean asSnapshots) {
@@ -360,64 +346,6 @@ class RestoreTest {
         assertRestored(others);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 1", "20000, 1", "20000, 2"})
-    void aNodeThatMissedThePlanGathersWithTheOthersWhenAllAreMarkedAgain(long othersRunMillis, int marks) {
-        found(1, FOUNDERS);
-        cluster.markAndStart(FOUNDERS, "word");
-        assertThat(world.runUntil(() -> !cluster.control("n0").identity().isSealed(), 10_000))
-                .isTrue();
-        assertThat(cluster.control("n2").identity().isSealed()).isTrue();
-        world.machine("n2").kill();
-        world.runFor(othersRunMillis);
-
-        for (int i = 0; i < marks; i++) {
-            cluster.markAndStart(FOUNDERS, "again");
-            world.runFor(1_000);
-        }
-
-        assertRestored(FOUNDERS);
-    }
-
-    @Test
-    void oneThatThePlanLeftOutDoesNot() {
-        List<String> nodes = NODES.subList(0, 4);
-        found(1, nodes);
-        world.machine("n3").kill();
-        cluster.markAndStart(FOUNDERS, "word");
-        giveUp("n0", "n3");
-        assertRestored(FOUNDERS);
-        cluster.markAndStart(List.of("n3"), "word");
-        world.runFor(5_000);
-
-        cluster.markAndStart(nodes, "word");
-        world.runFor(30_000);
-
-        assertThat(cluster.objection("n0", "n3").reason()).contains("not marked for the same restore");
-        assertThat(cluster.control("n3").identity().isSealed()).isTrue();
-    }
-
-    @Test
-    void nodesWhoseMarkedCopiesOnlyWaitedServeAgainOnTheirOwnDisks() {
-        found(1, FOUNDERS);
-        List<String> two = List.of("n1", "n2");
-        two.forEach(node -> world.machine(node).kill());
-        for (String node : two) {
-            Drive drive = world.machine(node).drive();
-            Drive.Image own = drive.copy();
-            drive.restore(own, false);
-            cluster.markAndStart(List.of(node), "word");
-            world.runFor(10_000);
-            world.machine(node).kill();
-            drive.restore(own, true);
-        }
-
-        two.forEach(cluster::start);
-
-        cluster.awaitServing(FOUNDERS);
-        assertThat(cluster.idOf("n1")).isEqualTo(source);
-    }
-
     @Test
     @Tag("long")
     void moreNodesThanAreTriedAtOnceGatherOverALossyNetworkWithoutTheFirstForty() {
@@ -472,56 +400,5 @@ class RestoreTest {
 
     private static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("seeds", 12));
-    }
-
-    private void found(long seed, List<String> nodes) {
-        cluster = new BareCluster(seed).up(nodes.size());
-        world = cluster.world;
-        shop = cluster.ensureTenant("n0", "shop", 1);
-        world.runFor(5_000);
-        source = cluster.idOf("n0");
-    }
-
-    private void lose(String node) {
-        world.machine(node).kill();
-        world.machine(node).drive().wipe();
-    }
-
-    private void crash(String node) {
-        if (world.random().nextBoolean()) {
-            world.machine(node).kill();
-        } else {
-            world.machine(node).losePower();
-        }
-        cluster.start(node);
-    }
-
-    private Stall giveUp(String asked, String... gone) {
-        world.runFor(1_000);
-        return cluster.ask(asked, admin -> admin.acceptLoss(List.of(gone)))
-                .stalls()
-                .getFirst();
-    }
-
-    private long era() {
-        return cluster.control("n0").directory().lossSeconds();
-    }
-
-    private boolean isAnyGroupLed() {
-        return world.machines().stream()
-                .filter(Machine::isRunning)
-                .flatMap(machine -> cluster.groupsOn(machine.name()).stream())
-                .anyMatch(Group::isLeader);
-    }
-
-    private void assertRestored(List<String> nodes) {
-        cluster.awaitServing(nodes);
-        assertThat(cluster.idOf(nodes.getFirst()).agreesWith(source)).isFalse();
-        for (String node : nodes) {
-            assertThat(cluster.<List<TenantEntry>>ask(node, Administration::tenants))
-                    .extracting(TenantEntry::id)
-                    .contains(shop.id());
-            assertThat(cluster.groupsOn(node)).allMatch(group -> group.generation() > 0);
-        }
     }
 }
