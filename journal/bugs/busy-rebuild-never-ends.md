@@ -9,6 +9,7 @@
   - `Laggards` has the leader wait for a replica that is being copied, for a learner, and for a slow voter if the cluster has no other node or none has replaced it in five minutes.
   - The writes go to a third of that replica's rate, which is measured again every 10 seconds. A shard keeps that pace [by refusing writes](paced-write-lands-late.md), as it does while the leased log is nearly full.
 - **Wrong tries.** Waiting for two slow measurements, smoothing the rate, and measuring between a laggard's steps each began too late for `LaggingReplicaTest`.
+  One second of a laggard's silence also ended the pace, and the next watch ran at full speed. The pace now resumes at once (`PacerTest`).
   The first 10 seconds now delay a write by at most half a second, so one wrong measurement costs little.
 - **Cost.** On three nodes, one slow machine now slows every shard to its own rate. A rebuild that is slower than the writes slows its shard.
 - **Limits.** A replica under a tenth of the writes' rate counts as stuck, and is not waited for. A new leader may lack the log, which costs one more copy.

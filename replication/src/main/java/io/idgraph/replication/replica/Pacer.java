@@ -51,6 +51,8 @@ final class Pacer {
     private @Nullable Sample start;
     private double bytesPerMilli;
     private double unpacedBytesPerMilli;
+    private double neededBytesPerMilli;
+    private long resumesUntilMillis = Long.MIN_VALUE;
     private double dueMillis;
     private long delayMillisMax;
     private long restUntilMillis = Long.MIN_VALUE;
@@ -92,12 +94,17 @@ final class Pacer {
         var present = new Sample(laggard, doneBytes, marks.bytes(), now);
         if (start == null || start.laggard().isNeeded() != laggard.isNeeded()) {
             start = present;
-            bytesPerMilli = 0;
+            // A short silence must not cost another watch at full speed, which could undo all that was gained.
+            bytesPerMilli = laggard.isNeeded() && now < resumesUntilMillis ? neededBytesPerMilli : 0;
         } else if (start.laggard().stage() != laggard.stage()
                 || !start.laggard().node().equals(laggard.node())) {
             start = present;
         } else if (now - start.millis() >= (isPacing() && !laggard.isNeeded() ? PACE_MILLIS : WATCH_MILLIS)) {
             review(start, present);
+        }
+        if (laggard.isNeeded()) {
+            neededBytesPerMilli = bytesPerMilli;
+            resumesUntilMillis = now + PACE_MILLIS;
         }
     }
 

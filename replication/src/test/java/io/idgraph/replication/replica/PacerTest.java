@@ -21,6 +21,22 @@ class PacerTest {
                 .isEmpty();
     }
 
+    @Test
+    void thePaceGoesOnAtOnceAfterALaggardsSilence() {
+        var pacer = new Pacer(1, new LogMarks());
+        for (long index = 1; index < 400; index++) {
+            long now = index * HEARTBEAT_MILLIS;
+            pacer.appended(index, 1_000, now);
+            var laggard = new Pacer.Laggard("b", Pacer.Stage.APPLYING, 1 + index / 3, 0);
+            boolean isHeard = index != 200 && pacer.isFarBehind(laggard.index(), now);
+            pacer.heartbeat(isHeard ? laggard : null, now);
+
+            assertThat(index < 150 || (pacer.debtMillis(now) > 0) == isHeard)
+                    .as("at %d", index)
+                    .isTrue();
+        }
+    }
+
     /** The leader appends one entry at each heartbeat. */
     private static boolean paces(LongUnaryOperator appliedAfterHeartbeats) {
         var pacer = new Pacer(1, new LogMarks());
