@@ -34,7 +34,7 @@ tenants' positions, profile IDs and people. `RepeatedRestoreTest` now does that.
 | `discard-forgets-policy` | It held in six runs of seven. The seventh found that [`accept-loss` could report a false success](bugs/accept-loss-reports-success.md) |
 | `pipelined-order`, `older-unblock`, `gap-forgotten-after-move` | They cannot set themselves up, as on 0.4.0. See [their replacements](changed-tests.md) |
 | `rejoin-undoes-other-block`, `rejoin-repeated`, `rejoin-skips-odd-value`, `cleanup-kills-nodes`, `invitations-shatter-sender`, `k17-storms-under-default-policy` | See [the review of the rules](review-rules.md) |
-| `absent-node-overfilled`, `many-tenants-fill-heap` | Still open. No work was done on memory |
+| `absent-node-overfilled`, `many-tenants-fill-heap` | Both hold. With 40,000 tenants the nodes took 1,786 of 4,096 MiB |
 
 ## The rules' cases on 0.5.1
 

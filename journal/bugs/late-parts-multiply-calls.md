@@ -8,3 +8,5 @@
 - **Tests.** `ManyPartsTest` counts the calls, and fails without the fix. `OverloadTest` offers twice the peak with an election, and demands 80% of the peak and a calm end.
 - **What this does not show.** The lasting collapse needed the first cost model, which charged a refused call as much for each byte as a logged one. That is too harsh, and `OverloadTest` charges a tenth.
   It passes without the fix too: six nodes with lookups saved 81% of their peak without it, and 86% with it. It has no collector and no compiler, which [the real collapses](../collapse.md) had.
+- **So the collapse stays open.** With the fix, three real nodes of one core saved 64% of their peak when `bench` offered twice that. That was one run, on 32 cores with a load average of 120.
+  In other floods there, lookups and the compiler together took half of the nodes' CPU. Refusing a lookup would cost about as much as answering it.

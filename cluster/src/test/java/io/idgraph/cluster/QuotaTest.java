@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.Metering;
 import io.idgraph.cluster.api.Usage;
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas and usage, on simulated time. */
 class QuotaTest {
@@ -130,6 +132,39 @@ class QuotaTest {
         assertThat(passes.getAsBoolean()).isFalse();
         cluster.world.runFor(12_000);
         assertThat(passes.getAsBoolean()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a bucket stays with its shard's nodes", withExceptions = AssertionError.class)
+    void andAfterItsHomeHasMovedToOtherNodes() {
+        var large = new TestCluster(NodeSettings.defaults(), 4L << 30, 6);
+        large.world.runFor(60_000);
+        TenantEntry created = large.put("shop", 1);
+        large.call(
+                "n0",
+                _ -> large.node("n0").metering().setQuota(created, new Quota(RATE, UNLIMITED, UNLIMITED), () -> 5_000));
+        TenantEntry shop = large.call("n0", service -> service.tenant("shop"));
+        List<ClusterView.Shard> shards =
+                large.world.await(large.administration("n0").cluster(), 5_000).shards();
+        List<String> former = shards.stream()
+                .filter(shard -> shard.id() == shop.home())
+                .findFirst()
+                .orElseThrow()
+                .replicas();
+        int target = shards.stream()
+                .filter(shard -> !former.contains(shard.leader()))
+                .findFirst()
+                .orElseThrow()
+                .id();
+        BooleanSupplier passes = () -> large.call(
+                "n0",
+                _ -> large.node("n0").metering().events(shop).take(12 * RATE).thenApply(denial -> denial == null));
+        long began = large.world.millis();
+        boolean first = passes.getAsBoolean();
+        large.moveHome(shop, target, List.of(target));
+
+        assertThat(first && passes.getAsBoolean() && large.world.millis() - began < 10_000)
+                .isFalse();
     }
 
     @Test

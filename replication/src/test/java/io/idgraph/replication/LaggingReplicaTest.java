@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restarted replica that stores entries as they come, and is far from having applied them. */
 class LaggingReplicaTest {
@@ -84,6 +85,20 @@ class LaggingReplicaTest {
         writeTwiceASecond(cluster, 90);
 
         assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it cannot be told from one that is stuck", withExceptions = AssertionError.class)
+    void evenWithASixteenthOfTheirSpeed() {
+        TestCluster cluster = withSlowB(8_000);
+        for (int second = 0; second < 300 && !isCaughtUp(cluster.group("b", 0)); second++) {
+            writeTwiceASecond(cluster, 1);
+        }
+        assertThat(isCaughtUp(cluster.group("b", 0))).isTrue();
+    }
+
+    private static boolean isCaughtUp(Group replica) {
+        return replica != null && replica.isCaughtUp();
     }
 
     @Test

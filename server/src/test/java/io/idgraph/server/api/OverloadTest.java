@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Collectors that send at their own rate, and try again as the clients do. */
 @Tag("long")
@@ -77,6 +78,26 @@ class OverloadTest {
                 .as("while the flood is still being sent again")
                 .isGreaterThan(10L * peak * EVENTS_PER_REQUEST * 4 / 5);
         assertCalmAfterTenSecondsAt(peak / 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the windows let the busiest home's loop queue up", withExceptions = AssertionError.class)
+    void defaultLookupsStayQuickInAFlood() throws IOException {
+        start(6);
+        lookupsPerRequest = 20;
+        offer(200, 6);
+
+        assertThat(longestLookup).isLessThan(500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a request ends with its slowest part", withExceptions = AssertionError.class)
+    void oneStarvedMachineDelaysNoRequestBySeconds() throws IOException {
+        start(6);
+        cluster.gateways.get(1).machine.setTaskMicros(2_000);
+        offer(40, 8);
+
+        assertThat(longestWrite).isLessThan(1_000);
     }
 
     private void assertCalmAfterTenSecondsAt(int rate) {
