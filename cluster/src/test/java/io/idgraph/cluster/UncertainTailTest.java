@@ -11,12 +11,14 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Futures;
+import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone disk holds the last writes, but may not know that they were committed. */
 class UncertainTailTest extends LossFixture {
@@ -144,6 +146,29 @@ class UncertainTailTest extends LossFixture {
     @ValueSource(ints = {1, 4})
     void aWriteThatAPowerLossVoidedStaysVoidWhenItsDisksAreRestored(int partitions) {
         TenantEntry tenant = tenantWithHistory(partitions);
+
+        restore(voidAWrite(tenant));
+
+        assertThat(idOf(tenant, "cookie:void")).isNull();
+        assertThat(idOf(tenant, "cookie:kept")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the lost disks may have had its confirmation", withExceptions = AssertionError.class)
+    void orOnlyOneOfThem() {
+        TenantEntry tenant = tenantWithHistory(1);
+        Machine leader = cluster.world.machine(cluster.leaderOfHome(tenant));
+        Drive.Image backup = voidAWrite(tenant).get(cluster.nodeMachines().indexOf(leader));
+        leader.kill();
+        leader.drive().restore(backup, false);
+
+        keepOnly(leader.name());
+
+        assertThat(idOf(tenant, "cookie:void")).as("the voided write").isNull();
+    }
+
+    /** Gives the disks as the power loss left them. */
+    private List<Drive.Image> voidAWrite(TenantEntry tenant) {
         String leader = cluster.leaderOfHome(tenant);
         cluster.starve(node -> !node.equals(leader), shard -> shard == tenant.home());
         Futures.detach(cluster.service(leader).write(tenant, "", EventBatch.of(List.of(link(1, "cookie:void")))));
@@ -153,11 +178,7 @@ class UncertainTailTest extends LossFixture {
         var backups = backUp();
         cluster.startStopped();
         assertThat(idOf(tenant, "cookie:void")).isNull();
-
-        restore(backups);
-
-        assertThat(idOf(tenant, "cookie:void")).isNull();
-        assertThat(idOf(tenant, "cookie:kept")).isNotNull();
+        return backups;
     }
 
     /** Gives the last position that was acknowledged. */
