@@ -181,6 +181,7 @@ class LateArchiveTest extends ColdRestoreFixture {
     void movingToTheArchiveOfADrillSetsNothingAside() {
         restoreBackup();
         archive.archive();
+        makeKey("shared");
         RestoreFixture drill = archive.elsewhere();
         drill.restore(RestoreFixture.one("shop", "shop", 0));
         drill.cluster.call(
