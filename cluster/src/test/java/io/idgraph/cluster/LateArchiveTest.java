@@ -97,13 +97,18 @@ class LateArchiveTest extends ColdRestoreFixture {
         assertAdaIsNotServed();
     }
 
-    @Test
-    void itsOwnLoneSnapshotIsNoOtherHistory() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsOwnLoneSnapshotIsNoOtherHistory(boolean movesAgain) {
         restoreFromBeforeArchive(() -> {});
         archive.store().names().forEach(archive.store()::lose);
         archiveLink("login:since");
         archive.loneSnapshot(original);
         archiveLink("login:last");
+        if (movesAgain) {
+            restore(backUp());
+            awaitCensus();
+        }
         setArchive(ARCHIVE);
 
         assertThat(has("shop", "login:last")).isTrue();

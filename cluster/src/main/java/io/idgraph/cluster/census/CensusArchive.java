@@ -176,7 +176,7 @@ final class CensusArchive {
                                 reports,
                                 hasServed ? _ -> Optional.empty() : folders::doubtAfterBackup)
                         .find(tenants.stream()
-                                .map(tenant -> soughtIn(folders, tenant))
+                                .map(tenant -> soughtIn(folders, tenant, hasServed))
                                 .toList())
                         .thenApply(found -> {
                             OwnFolders.deletedAmong(folders.registers(), folders.own(), backups.tenants())
@@ -186,14 +186,21 @@ final class CensusArchive {
                         }));
     }
 
-    private Sought soughtIn(OwnFolders folders, Case tenant) {
+    private Sought soughtIn(OwnFolders folders, Case tenant, boolean hasServed) {
         TenantEntry listed = tenant.listed();
         if (listed == null || listed.isStandIn()) {
             TenantLineage lineage =
                     listed == null ? TenantLineage.ofSeed(tenant.tenant().seed()) : listed.lineage();
             return new Sought(tenant.tenant().id(), List.of(), folders.removalsOfLost(lineage));
         }
-        Stream<TenantFolder> later = folders.sourcesOf(listed, true).stream()
+        List<Registers.Source> sources = folders.sourcesOf(listed, true);
+        // A cluster that has served may have taken these itself.
+        Set<Long> lone = sources.stream()
+                .filter(source -> hasServed && source.isLone())
+                .map(Registers.Source::cluster)
+                .collect(Collectors.toSet());
+        Stream<TenantFolder> later = sources.stream()
+                .filter(source -> !lone.contains(source.cluster()))
                 .map(Registers.Source::folder)
                 .filter(folder -> folders.mayFollowBackup(folder.cluster()));
         return new Sought(
@@ -202,7 +209,9 @@ final class CensusArchive {
                         .distinct()
                         .sorted(Comparator.comparingLong(TenantFolder::cluster).reversed())
                         .toList(),
-                folders.removalsOf(listed));
+                folders.removalsOf(listed).stream()
+                        .filter(bars -> !lone.contains(bars.cluster()))
+                        .toList());
     }
 
     private CompletableFuture<Map<Integer, Reach>> inOwnFolders(
