@@ -54,6 +54,10 @@ public record OutlivedForks(Archive archive, Registers registers) {
             }
         }
 
+        if (bySource.isEmpty()) {
+            return completedFuture(List.of());
+        }
+
         List<Heir> found = new ArrayList<>();
         Map<Long, CompletableFuture<Long>> objects = new HashMap<>();
         return Fork.list(archive)
