@@ -4,5 +4,6 @@
 - **It showed** as in [the first case](drill-taken-for-heir.md), but with a cold restore as the drill. A recovery also followed a drill's folder without saying so.
 - **Cause:** only `restore` wrote and read the notes of forks.
 - **Fix:** a census that claims an era writes them too. Its tenants keep their lineages, so the era of their oldest snapshot says which note is theirs. A recovery from another cluster's outlived folder names the doubt, and needs `--yes`.
+- **Rejected:** matching only the census's own era. A second tester showed that the usual drill recovers its tenants into a later one, and that deleted tenants were passed over.
 - **Cost:** a listing of each folder's log in such a census.
 - **Test:** `OutlivedColdDrillTest`.

@@ -37,6 +37,25 @@ class OutlivedColdDrillTest extends ColdRestoreFixture {
     }
 
     @Test
+    void aRestoreAlsoAsksIfTheDrillHadToRecoverItsTenant() {
+        drill.restoreBackup();
+        drill.recover("shop", RecoveryRequest.EXACT);
+        archiveLink("login:cy");
+        archive.store().copyTo(drill.archive.store());
+        drill.archive.archive();
+
+        assertThat(drill.archive.elsewhere().failureOf(ArchiveScenes.ALL)).contains("--cluster");
+    }
+
+    @Test
+    void theDrillsDeletionDoesNotEndTheTenantUnasked() {
+        drill.archive.archive();
+        ArchiveScenes.delete(drill.archive, "shop");
+
+        assertThat(drill.archive.elsewhere().failureOf(ArchiveScenes.ALL)).contains("--cluster");
+    }
+
+    @Test
     void aDrillThatNeverWroteCastsNoDoubtOnALaterColdRestore() {
         drill.restoreBackup();
         drill.recover("shop", RecoveryRequest.EXACT);

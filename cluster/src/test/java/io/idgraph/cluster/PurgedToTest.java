@@ -209,6 +209,13 @@ class PurgedToTest extends PurgeFixture {
         assertThat(isPurgedEverywhere(shop, erasure)).isFalse();
         assertThat(view().problems().toString()).contains("purge_waiting", "backup set /next --abandon");
 
+        cluster.world.await(
+                cluster.node("n0").backups().set("/next", OptionalLong.empty(), true, TimeLimit.NONE), CALL_MILLIS);
+        cluster.world.runFor(Duration.ofMinutes(4).toMillis());
+        assertThat(isPurgedEverywhere(shop, erasure))
+                .as("while it is still there")
+                .isFalse();
+
         fixture.store().names().forEach(fixture.store()::lose);
         cluster.world.await(
                 cluster.node("n0").backups().set("/next", OptionalLong.empty(), true, TimeLimit.NONE), CALL_MILLIS);
@@ -219,30 +226,14 @@ class PurgedToTest extends PurgeFixture {
     void aTenantThatIsSetAsideHoldsBackNoOther() {
         TenantEntry neighbour = fixture.tenant("neighbour", 2);
         int doomed = grow();
-        List<String> founders = List.of("n0", "n1", "n2");
 
         cluster.moveHome(neighbour, doomed, List.of(1, 2, doomed));
         archiveFor(Duration.ofMinutes(1));
         writeOthers(neighbour);
         cluster.world.runFor(10_000);
         long archived = fixture.describe(neighbour).position();
-        within(Duration.ofMinutes(1), () -> {
-            IntFunction<List<String>> nodesOf = shard -> shard == doomed ? NEWCOMERS : founders;
-            var astray = view().shards().stream()
-                    .filter(shard -> !nodesOf.apply(shard.id()).containsAll(shard.replicas()))
-                    .toList();
-            astray.forEach(shard -> cluster.wish(new Change.ReplicasWanted(shard.id(), nodesOf.apply(shard.id()))));
-            return astray.isEmpty();
-        });
-        for (String node : NEWCOMERS) {
-            cluster.world.machine(node).kill();
-            cluster.world.machine(node).drive().wipe();
-        }
-        NEWCOMERS.forEach(cluster::start);
-        cluster.world.runFor(30_000);
-        acceptLoss(List.of());
-        cluster.world.runFor(30_000);
-        assertThat(view().problems().toString()).contains("tenant_set_aside");
+        keepApart(doomed);
+        loseNewcomersDisks(NEWCOMERS);
         TenantEntry shop = tenantWithAda(1);
         long erasure = eraseAda(shop);
         within(Duration.ofMinutes(8), () -> isPurgedEverywhere(shop, erasure));
@@ -251,6 +242,46 @@ class PurgedToTest extends PurgeFixture {
         target.restore(RestoreRequest.ofOne(ARCHIVE, "neighbour", archived, null, 0));
         assertThat(target.export(target.restore(RestoreFixture.one("shop", null, 0))))
                 .isEqualTo(fixture.export(shop));
+    }
+
+    @Test
+    void itKeepsItsLogThoughItsHomeIsBackAtItsSnapshot() {
+        TenantEntry quiet = fixture.tenant("quiet", 1);
+        int doomed = grow();
+        cluster.moveHome(quiet, doomed, List.of(doomed));
+        archiveFor(Duration.ofMinutes(5));
+        keepApart(doomed);
+        cluster.world.machine("n3").kill();
+        ArchiveScenes.add(fixture, "quiet", "cy");
+
+        loseNewcomersDisks(List.of("n4", "n5"));
+        cluster.world.runFor(Duration.ofMinutes(18).toMillis());
+
+        RestoreFixture target = fixture.elsewhere();
+        target.restore(ArchiveScenes.ALL);
+        assertThat(ArchiveScenes.served(target, "quiet", "cy")).isNotEmpty();
+    }
+
+    /** Leaves the newcomers with this shard alone. */
+    private void keepApart(int doomed) {
+        IntFunction<List<String>> nodesOf = shard -> shard == doomed ? NEWCOMERS : List.of("n0", "n1", "n2");
+        within(Duration.ofMinutes(1), () -> {
+            var astray = view().shards().stream()
+                    .filter(shard -> !nodesOf.apply(shard.id()).containsAll(shard.replicas()))
+                    .toList();
+            astray.forEach(shard -> cluster.wish(new Change.ReplicasWanted(shard.id(), nodesOf.apply(shard.id()))));
+            return astray.isEmpty();
+        });
+    }
+
+    private void loseNewcomersDisks(List<String> lost) {
+        lost.forEach(node -> cluster.world.machine(node).kill());
+        lost.forEach(node -> cluster.world.machine(node).drive().wipe());
+        NEWCOMERS.forEach(cluster::start);
+        cluster.world.runFor(30_000);
+        acceptLoss(List.of());
+        cluster.world.runFor(30_000);
+        assertThat(view().problems().toString()).contains("tenant_set_aside");
     }
 
     private List<Refusal> refusalsOf(TenantEntry tenant) {

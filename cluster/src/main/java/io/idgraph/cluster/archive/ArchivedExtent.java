@@ -22,7 +22,7 @@ public record ArchivedExtent(Archive archive, long cluster) {
     private static final Predicate<String> IS_RECORD =
             Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16}){2}").asMatchPredicate();
 
-    /** @param unprunedFromMillis no log object has been pruned that is dated later, and no snapshot in favour of one that is */
+    /** No log object has been pruned that is dated past the bound, and no snapshot in favour of one that is. */
     public record Ends(LogExtent log, long unprunedFromMillis) {
         public static final Ends UNKNOWN = new Ends(LogExtent.UNKNOWN, Long.MAX_VALUE);
     }

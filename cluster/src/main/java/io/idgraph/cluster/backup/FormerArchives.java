@@ -43,7 +43,7 @@ final class FormerArchives {
         }
         return context.archives()
                 .open(one.url())
-                .surelyLacks(folder -> one.cluster() == 0 || folder <= one.cluster())
+                .surelyLacks(one::mayHaveValuesIn)
                 .thenCompose(isGone -> isGone
                         ? replace(one, new Former(one.url(), one.cluster(), false, false))
                         : completedFuture(false));

@@ -47,7 +47,8 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
                             && !old.url().equals(next.url())) {
                         throw refusal(why);
                     }
-                    return change.apply(remembering(abandons, !why.isEmpty()))
+                    return remembering(abandons, !why.isEmpty())
+                            .thenCompose(change)
                             .whenComplete((_, _) -> {
                                 if (!why.isEmpty()) {
                                     markLater();
@@ -60,14 +61,35 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
     }
 
     /** A call that abandons, and has no present archive to leave, means the former ones. */
-    private BackupSetting remembering(boolean abandons, boolean awaitsMark) {
+    private CompletableFuture<BackupSetting> remembering(boolean abandons, boolean awaitsMark) {
+        if (context.directory().level() < Levels.SECOND) {
+            return completedFuture(next);
+        }
+        if (abandons && old.url().equals(next.url()) && old.cluster() == next.cluster()) {
+            List<CompletableFuture<BackupSetting.Former>> judged =
+                    old.former().stream().map(this::abandonUnlessThere).toList();
+            return Futures.all(judged)
+                    .thenApply(_ -> next.withFormer(
+                            judged.stream().map(CompletableFuture::join).toList()));
+        }
         List<BackupSetting.Former> former = new ArrayList<>(old.former());
         if (old.hasArchive() && !old.url().equals(next.url())) {
             former.add(new BackupSetting.Former(old.url(), old.cluster(), awaitsMark, !abandons));
-        } else if (abandons && old.url().equals(next.url()) && old.cluster() == next.cluster()) {
-            former.replaceAll(one -> new BackupSetting.Former(one.url(), one.cluster(), one.awaitsMark(), false));
         }
-        return context.directory().level() < Levels.SECOND ? next : next.withFormer(former);
+        return completedFuture(next.withFormer(former));
+    }
+
+    /** The call may be the repeat of one that meant another archive. */
+    private CompletableFuture<BackupSetting.Former> abandonUnlessThere(BackupSetting.Former one) {
+        CompletableFuture<Boolean> isThere = context.archives()
+                .open(one.url())
+                .clusters()
+                .thenApply(folders -> folders.stream().anyMatch(one::mayHaveValuesIn))
+                .exceptionally(Futures.fallingBackTo(() -> false));
+        return Waits.until(context.loop(), context.loop().millis() + WAIT_MILLIS, isThere)
+                .thenApply(found -> found.orElse(false)
+                        ? one
+                        : new BackupSetting.Former(one.url(), one.cluster(), one.awaitsMark(), false));
     }
 
     private ServiceException refusal(String why) {
@@ -75,7 +97,7 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
                 Failure.CONFLICT,
                 why
                         + ". So it cannot be marked as left, and a restore from it would bring back keys that you revoke later."
-                        + " Repair it, or add --abandon if it is lost.  Should it return out of this cluster's reach, put an empty file at "
+                        + " Repair it, or add --abandon if it is lost. Should it return out of this cluster's reach, put an empty file at "
                         + ArchivePaths.closed(old.cluster()) + " there");
     }
 

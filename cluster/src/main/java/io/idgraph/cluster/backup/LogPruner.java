@@ -9,6 +9,7 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.logarchive.Thinning;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Verdict;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import java.util.Comparator;
@@ -44,7 +45,9 @@ final class LogPruner {
     }
 
     void tick(Retention retention, LogSurvey survey) {
-        if (context.loop().millis() < nextAt || !retention.mayExpire()) {
+        if (context.loop().millis() < nextAt
+                || !retention.mayExpire()
+                || context.directory().censuses().open() != null) {
             return;
         }
         long windowFrom = Math.min(retention.nowMillis(), survey.begunMillis()) - retention.keepMillis();
@@ -57,10 +60,14 @@ final class LogPruner {
                 return;
             }
             LogSurvey.Home home = survey.homeOf(tenant.tenant().id());
-            long ownFrom = windowFrom;
+            // The archive may have more than a home that has gone back, and then has the only copy.
+            Verdict verdict =
+                    context.directory().censuses().verdictOn(tenant.tenant().id());
+            boolean hasGoneBack = verdict != null && !verdict.isSound();
+            long ownFrom = hasGoneBack && listing.saved().isEmpty() ? 0 : windowFrom;
             for (SavedSnapshot snapshot : listing.saved()) {
                 // One that nothing has followed needs no log, and has no value that has been erased.
-                if (home == null || home.position() != snapshot.position()) {
+                if (home == null || hasGoneBack || home.position() != snapshot.position()) {
                     ownFrom = Math.min(ownFrom, snapshot.id().begunMillis());
                 }
             }

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
-import io.idgraph.cluster.archive.Eras;
 import io.idgraph.cluster.archive.Fork;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
@@ -67,7 +66,11 @@ public record OutlivedForks(Archive archive, Registers registers) {
                                 .toList(),
                         fork -> objects.computeIfAbsent(fork.cluster(), folder -> LogObjectName.count(archive, folder))
                                 .thenCompose(now -> now > fork.objects()
-                                        ? collect(bySource.getOrDefault(fork.cluster(), List.of()), fork, found)
+                                        ? collect(
+                                                bySource.getOrDefault(fork.cluster(), List.of()),
+                                                fork,
+                                                nextEra(fork, forks),
+                                                found)
                                         : completedFuture(null))))
                 .thenApply(_ -> found);
     }
@@ -79,12 +82,12 @@ public record OutlivedForks(Archive archive, Registers registers) {
                         .add(new Heir(name, lineage.id(), cluster, source)));
     }
 
-    private CompletableFuture<Void> collect(List<Heir> heirs, Fork fork, List<Heir> found) {
+    private CompletableFuture<Void> collect(List<Heir> heirs, Fork fork, long nextEra, List<Heir> found) {
         return fork.lineages(archive)
                 .thenCompose(beganThere -> Sweep.over(
                         heirs,
                         heir -> (registers.lists(new TenantFolder(heir.source(), heir.lineage()))
-                                        ? hasLeaptTo(fork, heir)
+                                        ? hasLeaptTo(fork, nextEra, heir)
                                         : completedFuture(beganThere.test(heir.lineage())))
                                 .thenAccept(isFromFork -> {
                                     if (isFromFork) {
@@ -93,10 +96,21 @@ public record OutlivedForks(Archive archive, Registers registers) {
                                 })));
     }
 
-    /** A cold restore keeps the lineages, so only its era tells its tenants from those of another. */
-    private CompletableFuture<Boolean> hasLeaptTo(Fork fork, Heir heir) {
-        if (heir.isDeleted()) {
+    private static long nextEra(Fork fork, List<Fork> all) {
+        return all.stream()
+                .filter(other -> other.cluster() == fork.cluster() && other.era() > fork.era())
+                .mapToLong(Fork::era)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** A cold restore keeps the lineages, so only the eras tell its tenants from those of another. Its recoveries claim later ones. */
+    private CompletableFuture<Boolean> hasLeaptTo(Fork fork, long nextEra, Heir heir) {
+        if (registers.isClosed(heir.source())) {
             return completedFuture(false);
+        }
+        if (heir.isDeleted()) {
+            return completedFuture(nextEra == Long.MAX_VALUE);
         }
         return archive.snapshots(heir.cluster(), heir.lineage()).thenCompose(listing -> {
             if (listing.saved().isEmpty()) {
@@ -105,8 +119,8 @@ public record OutlivedForks(Archive archive, Registers registers) {
             CompletableFuture<SnapshotManifest> oldest =
                     SnapshotManifest.fetch(archive, listing.saved().getFirst());
             return Archive.flawIn(oldest).thenApply(flaw -> {
-                long past = flaw.isPresent() ? -1 : oldest.join().head().era() - fork.era();
-                return past >= 0 && past < Eras.MARGIN;
+                long era = flaw.isPresent() ? 0 : oldest.join().head().era();
+                return era >= fork.era() && era < nextEra;
             });
         });
     }

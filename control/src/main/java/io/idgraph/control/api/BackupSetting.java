@@ -26,6 +26,10 @@ public record BackupSetting(String url, long keepMillis, long cluster, List<Form
      * @param holdsPurges false if it was abandoned. Otherwise it has erased values until it is deleted
      */
     public record Former(String url, long cluster, boolean awaitsMark, boolean holdsPurges) {
+        public boolean mayHaveValuesIn(long folder) {
+            return cluster == 0 || folder <= cluster;
+        }
+
         static Former read(ByteReader in) {
             return new Former(in.string(), in.i64(), in.bool(), in.bool());
         }
