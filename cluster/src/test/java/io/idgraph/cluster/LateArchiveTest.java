@@ -59,14 +59,14 @@ class LateArchiveTest extends ColdRestoreFixture {
     }
 
     @Test
-    void theDeletionHoldsThoughTheOldArchiveWasSetFirst() {
+    void aRecoveryKnowsOfTheDeletionThoughTheOldArchiveWasSetFirst() {
         setArchive("/other");
         delete(archive, "shop");
         restoreBackup();
         setArchive(ARCHIVE);
         setArchive("/other");
 
-        assertThat(archive.exists("shop")).isFalse();
+        assertThatThrownBy(() -> recover("shop", WITH_LOSS)).hasMessageContaining("has the tenant's deletion");
     }
 
     @Test
@@ -183,9 +183,30 @@ class LateArchiveTest extends ColdRestoreFixture {
     @ExpectedToFail(
             value = "the drill's folder looks like a history that the restore lost",
             withExceptions = CompletionException.class)
-    void movingToTheArchiveOfADrillSetsNothingAside() {
-        restoreBackup();
-        archive.archive();
+    void movingToTheArchiveOfADrillFromCopiesSetsNothingAside() {
+        restoreFromBeforeArchive(() -> {});
+        setArchive("/own");
+        List<Drive.Image> production = backUp();
+        restore(production);
+        awaitCensus();
+        setArchive("/drill");
+        archiveLink("login:drill");
+        rebootOn(production);
+        setArchive("/drill");
+
+        assertThat(has("shop", "login:ada")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesMovingToThatOfADrillFromTheArchive(boolean copiesNameOne) {
+        if (copiesNameOne) {
+            restoreBackup();
+        } else {
+            restoreFromBeforeArchive(() -> {});
+        }
+        setArchive(ARCHIVE);
+        archive.snapshotAll();
         makeKey("shared");
         RestoreFixture drill = archive.elsewhere();
         drill.restore(RestoreFixture.one("shop", "shop", 0));

@@ -22,6 +22,7 @@ import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries out {@code backup set}, once the place has proved to be one that all nodes share. */
@@ -96,19 +97,23 @@ final class ArchiveSetup {
         BackupCatalog catalog = context.catalog();
         boolean isFirst = catalog.awaitsArchive();
         boolean wasRead = old.url().equals(next.url()) && (old.wasWritten() || old.writes());
+        boolean hadArchive = catalog.ownClusters().stream().anyMatch(cluster -> cluster != old.cluster());
         if (!next.writes()
                 || wasRead
+                || (hadArchive && !isFirst)
                 || context.directory().lossSeconds() == 0
                 || context.directory().level() < Levels.SECOND) {
             return completedFuture(false);
         }
         return Registers.read(context.archives().open(next.url())).thenApply(registers -> {
-            List<Long> forebears = Leaving.forebears(registers, catalog);
-            // A folder that this cluster wrote since its restore has been marked as left.
-            return forebears.isEmpty()
-                    ? !OwnFolders.deletedAmong(registers, next.cluster(), catalog.tenants())
-                            .isEmpty()
-                    : isFirst || !registers.wasLeft(forebears.getLast());
+            if (isFirst) {
+                return !Leaving.forebears(registers, catalog).isEmpty()
+                        || !OwnFolders.deletedAmong(registers, next.cluster(), catalog.tenants())
+                                .isEmpty();
+            }
+            // A drill has the keys too, and a folder that this cluster wrote since its restore has been marked as left.
+            List<Long> withTenants = registers.clustersWithAnyOf(Set.of(), catalog.tenants());
+            return !withTenants.isEmpty() && !registers.wasLeft(withTenants.getLast());
         });
     }
 
