@@ -1,20 +1,27 @@
 # What the fixes since 0.5.0 cost
 
-Both builds took turns on one otherwise idle machine of 32 AMD EPYC cores, with three nodes:
+Both builds took turns on one virtual machine of 32 AMD EPYC cores, with three nodes:
 
 ```sh
 idgraph bench --rate 100000 --warm-up 30 --seconds 12
 ```
 
-| Three runs each | 99909a71 (0.5.0) | 729f74fd |
+| Three runs each | 99909a71 (0.5.0) | dafa7925 |
 |---|---|---|
-| CPU for an event, µs | 22.3, 20.4, 22.1 | 21.6, 17.5, 22.5 |
-| p99 to acknowledge, ms | 120, 109, 128 | 118, 106, 132 |
-| p99 to look up, ms | 2.0, 1.9, 2.1 | 2.5, 1.8, 1.9 |
-| p99.9 to look up, ms | 4.0, 3.9, 4.8 | 24.7, 3.5, 4.0 |
-| p99 of a fresh lookup, ms | 2.1, 4.9, 2.9 | 5.9, 6.0, 4.5 |
+| CPU for an event, µs | 32.5, 31.4, 32.9 | 35.8, 35.4, 33.3 |
+| Syncs for 1,000 events | 3.7, 3.6, 3.7 | 4.3, 4.6, 4.9 |
+| Median time to acknowledge, ms | 95, 87, 94 | 150, 131, 114 |
+| p99 to acknowledge, ms | 172, 214, 185 | 348, 309, 422 |
+| p99 to look up, ms | 5.9, 3.2, 5.1 | 38.4, 14.0, 11.3 |
+| p99 of a fresh lookup, ms | 4.5, 5.0, 6.4 | 24.3, 17.0, 9.2 |
+| The whole run with its backfill, s | 124, 82, 91 | 122, 118, 120 |
 
-The runs differ too much to show a cost of a few per cent. Fresh lookups may have become slower.
+An event costs about 9% more CPU, and its acknowledgment takes about 40% longer. The second round of syncs is the likely
+cause of the latter, but the fixes were not timed apart. The host was busy. The driver fell behind in one run of 0.5.0
+and in all three of the fixes, so the tails are partly its own.
+
+Before that second round, at 729f74fd on a quieter host, no cost showed: 21.6, 17.5 and 22.5 µs against 22.3, 20.4 and
+22.1.
 
 Overload was not timed, though each write that gets 429 now closes its connection. Nor were erasures, reverts or
 restores. Each file in [bugs/](bugs) has its fix's other costs.
