@@ -8,6 +8,7 @@ import io.idgraph.control.api.Levels;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** Release 0.5.0, built unchanged from this repository's history. */
@@ -35,12 +36,29 @@ final class LastRelease {
 
     /** Only its own checker knows its rules, which hold until an upgrade is finalized. */
     static void check(LocalCluster cluster, int events) throws IOException, InterruptedException {
-        String urls = cluster.urls().stream().map(Object::toString).collect(Collectors.joining(","));
         Path log = newLog();
-        boolean passed = succeeds(
+        boolean passed = runChecker(cluster, events, log);
+        assertThat(passed).as(Files.readString(log)).isTrue();
+    }
+
+    /** Its closing comparison of replicas may meet a node that is down, and so be incomplete. */
+    static void checkThroughRestarts(LocalCluster cluster, int events) throws IOException, InterruptedException {
+        Path log = newLog();
+        runChecker(cluster, events, log);
+        List<String> lines = Files.readAllLines(log);
+        assertThat(lines)
+                .as("%s", lines)
+                .filteredOn(line -> line.endsWith(": no violations"))
+                .hasSize(4);
+        assertThat(lines).filteredOn(line -> line.contains("not equal")).allMatch(line -> line.contains("incomplete"));
+    }
+
+    private static boolean runChecker(LocalCluster cluster, int events, Path log)
+            throws IOException, InterruptedException {
+        String urls = cluster.urls().stream().map(Object::toString).collect(Collectors.joining(","));
+        return succeeds(
                 "./idgraph check --url %s --key=%s --clients 2 --events %d".formatted(urls, cluster.adminKey(), events),
                 log);
-        assertThat(passed).as(Files.readString(log)).isTrue();
     }
 
     private static Path newLog() throws IOException {

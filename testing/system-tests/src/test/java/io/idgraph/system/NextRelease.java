@@ -40,12 +40,13 @@ final class NextRelease {
                 "Shard shard;"));
         javac.add(edit(
                 directory,
+                SHARD + "EntryRunner.java",
+                Map.of("in.requireVersion[^;]*Command.FORMAT_VERSION.", "shard.readFormat(in)"),
+                ""));
+        javac.add(edit(
+                directory,
                 SHARD + "Shard.java",
-                Map.of(
-                        "proposer = new Proposer[^;]*;",
-                        "$0 proposer.shard = this;",
-                        "in.requireVersion[^;]*Command.FORMAT_VERSION.",
-                        "readFormat(in)"),
+                Map.of("proposer = new Proposer[^;]*;", "$0 proposer.shard = this;"),
                 """
                 boolean metNewFormat;
 

@@ -173,7 +173,7 @@ class RollingUpgradeTest {
         var checks = new Workers();
         checks.start(() -> {
             while (!areDone.get()) {
-                assertDoesNotThrow(() -> LastRelease.check(cluster, 100_000));
+                assertDoesNotThrow(() -> LastRelease.checkThroughRestarts(cluster, 100_000));
             }
         });
         try {
