@@ -48,6 +48,15 @@ class OutlivedColdDrillTest extends ColdRestoreFixture {
     }
 
     @Test
+    void aRestoreAlsoAsksIfProductionTurnedItsBackupsOff() {
+        turnArchiveOff();
+        archive.store().copyTo(drill.archive.store());
+        drill.archive.archive();
+
+        assertThat(drill.archive.elsewhere().failureOf(ArchiveScenes.ALL)).contains("--cluster");
+    }
+
+    @Test
     void theDrillsDeletionDoesNotEndTheTenantUnasked() {
         drill.archive.archive();
         ArchiveScenes.delete(drill.archive, "shop");
