@@ -11,6 +11,7 @@
 - **Wrong tries.** Waiting for two slow measurements, smoothing the rate, and measuring between a laggard's steps each began too late for `LaggingReplicaTest`.
   One second of a laggard's silence also ended the pace, and the next watch ran at full speed. The pace now resumes at once (`PacerTest`).
   The first 10 seconds now delay a write by at most half a second, so one wrong measurement costs little.
+  Watching a copy for 18 seconds let 1.3 GB of log pile up, so its rate is now taken after 5. A laggard counts as stuck only after 20 seconds.
 - **Cost.** On three nodes, one slow machine now slows every shard to its own rate. A rebuild that is slower than the writes slows its shard.
 - **Limits.** A replica under a tenth of the writes' rate counts as stuck, and is not waited for. A new leader may lack the log, which costs one more copy.
   Other shards' writes count towards the leased log too, and are not refused for it.

@@ -40,7 +40,7 @@ final class Laggards {
         others.forEach(this::observe);
         Laggard awaited = Stream.concat(
                         bestVoter(), others.stream().flatMap(node -> Stream.ofNullable(progressOf(node))))
-                .filter(each -> pacer.isFarBehind(each.index(), context.now()))
+                .filter(each -> pacer.isFarBehind(each, context.now()))
                 .min(Comparator.comparing(each -> !each.isNeeded()))
                 .orElse(null);
         pacer.heartbeat(awaited, context.now());

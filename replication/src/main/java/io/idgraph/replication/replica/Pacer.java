@@ -23,6 +23,9 @@ final class Pacer {
     /** A replica that is needed gets to go this many times as fast as the writes. */
     private static final int GAIN = 3;
 
+    /** A copy's rate shows soon, and all that is written meanwhile must be replayed. */
+    private static final long COPY_WATCH_MILLIS = 3_000;
+
     private static final long FAR_BEHIND_MILLIS = 8_000;
     private static final long CAUGHT_UP_MILLIS = 2_000;
     private static final long WATCH_MILLIS = 10_000;
@@ -53,6 +56,7 @@ final class Pacer {
     private double unpacedBytesPerMilli;
     private double neededBytesPerMilli;
     private long resumesUntilMillis = Long.MIN_VALUE;
+    private double stuckMillis;
     private double dueMillis;
     private long delayMillisMax;
     private long restUntilMillis = Long.MIN_VALUE;
@@ -83,7 +87,13 @@ final class Pacer {
         return marks.isKnownToLag(index, now - (isPacing() ? CAUGHT_UP_MILLIS : FAR_BEHIND_MILLIS));
     }
 
-    /** @param laggard one that {@link #isFarBehind} */
+    boolean isFarBehind(Laggard laggard, long now) {
+        return laggard.stage() == Stage.RECEIVING
+                ? marks.isKnownToLag(laggard.index(), now - CAUGHT_UP_MILLIS)
+                : isFarBehind(laggard.index(), now);
+    }
+
+    /** @param laggard one that is far behind */
     void heartbeat(@Nullable Laggard laggard, long now) {
         if (laggard == null || (!laggard.isNeeded() && now < restUntilMillis)) {
             start = null;
@@ -99,13 +109,21 @@ final class Pacer {
         } else if (start.laggard().stage() != laggard.stage()
                 || !start.laggard().node().equals(laggard.node())) {
             start = present;
-        } else if (now - start.millis() >= (isPacing() && !laggard.isNeeded() ? PACE_MILLIS : WATCH_MILLIS)) {
+        } else if (now - start.millis() >= millisBetweenReviews(laggard)) {
             review(start, present);
         }
         if (laggard.isNeeded()) {
             neededBytesPerMilli = bytesPerMilli;
             resumesUntilMillis = now + PACE_MILLIS;
         }
+    }
+
+    private long millisBetweenReviews(Laggard laggard) {
+        return switch (laggard.stage()) {
+            case RECEIVING -> COPY_WATCH_MILLIS;
+            case APPLYING -> WATCH_MILLIS;
+            case APPLYING_UNNEEDED -> isPacing() ? PACE_MILLIS : WATCH_MILLIS;
+        };
     }
 
     private void review(Sample then, Sample now) {
@@ -115,7 +133,14 @@ final class Pacer {
         boolean isNeeded = now.laggard().isNeeded();
         start = now;
         if (isPacing() && isNeeded) {
-            bytesPerMilli = STUCK_FACTOR * done > unpacedBytesPerMilli ? done / GAIN : 0;
+            if (STUCK_FACTOR * done > unpacedBytesPerMilli) {
+                bytesPerMilli = done / GAIN;
+                stuckMillis = 0;
+            } else {
+                // It may only be syncing or loading its checkpoint.
+                stuckMillis += millis;
+                bytesPerMilli = stuckMillis >= 2 * WATCH_MILLIS ? 0 : bytesPerMilli;
+            }
             delayMillisMax = 2 * done < 3 * appended ? NEEDED_DELAY_MILLIS_MAX : delayMillisMax;
         } else if (isPacing()) {
             bytesPerMilli = 0;
@@ -134,6 +159,7 @@ final class Pacer {
         bytesPerMilli = rate;
         delayMillisMax = DELAY_MILLIS_MAX;
         dueMillis = 0;
+        stuckMillis = 0;
     }
 
     private boolean isPacing() {
