@@ -13,7 +13,7 @@
   The first 10 seconds now delay a write by at most half a second, so one wrong measurement costs little.
   Watching a copy for 18 seconds let 1.3 GB of log pile up, so its rate is now taken after 5. A laggard counts as stuck only after 20 seconds.
 - **Cost.** On three nodes, one slow machine now slows every shard to its own rate. A rebuild that is slower than the writes slows its shard.
-- **Limits.** A replica under a tenth of the writes' rate counts as stuck, and is not waited for. A new leader may lack the log, which costs one more copy.
+- **Limits.** A replica under a tenth of the writes' rate counts as stuck, and is not waited for. A new leader may lack the log, which costs one more copy. One real run in eight fetched three checkpoints, perhaps for that reason: its leaders' logs were not kept.
   Other shards' writes count towards the leased log too, and are not refused for it.
 - **Tests.** `BusyRebuildTest`, `LaggingReplicaTest.orIfNoNodeCouldReplaceIt` and `andWaitsForItIfNoReplacementComes`.
   Two tests that a slow voter is named and delays nothing had three nodes, and so contradicted the first of these. They now have a fourth.

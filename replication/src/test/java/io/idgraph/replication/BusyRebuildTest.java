@@ -9,8 +9,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While one checkpoint is copied, the writes fill the log's usual limit several times. */
 @Tag("long")
@@ -66,6 +68,19 @@ class BusyRebuildTest {
                 .hasSizeLessThan((int) (2 * SETTINGS.logBytesMax() / SETTINGS.segmentBytes()));
     }
 
+    @Test
+    @ExpectedToFail(value = "only the copy's source keeps the log", withExceptions = AssertionError.class)
+    void oneCheckpointIsEnoughThoughTheLeaderChanges() {
+        start(1, 3);
+        cluster.drive("c").wipe();
+        cluster.start("c");
+        writeUntil(() -> false, 3);
+        cluster.lead("b");
+        writeUntil(() -> isCaughtUp("c"), 200);
+
+        assertThat(fetchedFiles).hasSize(1);
+    }
+
     private void start(long seed, int nodes) {
         cluster = new TestCluster(seed, nodes, 1, SETTINGS);
         cluster.write(0, 6_000, 0);
@@ -86,7 +101,7 @@ class BusyRebuildTest {
     private boolean writeUntil(BooleanSupplier condition, int seconds) {
         for (int i = 0; i < seconds * 1_000 / WRITE_MILLIS && !condition.getAsBoolean(); i++) {
             if (lastWrite.isDone()) {
-                lastWrite = cluster.propose("a", 0, 250);
+                lastWrite = cluster.propose(cluster.awaitLeader(0), 0, 250);
             }
             cluster.world.runFor(WRITE_MILLIS);
         }
