@@ -36,8 +36,6 @@ public final class NodeStore {
     private static final long DELETED_AT_ONCE_BYTES = 256 << 20;
     private static final int LOG_PER_STATE = 2;
     private static final int LEASED_LOG_FACTOR = 16;
-    private static final int SHORT_BELOW_RESERVES = 4;
-    private static final int RESERVES_KEPT_FROM_CHECKPOINTS = 2;
     private static final long BEYOND_ANY_LIMIT = Long.MAX_VALUE / 2;
 
     /** Reads the files that lie beside the log, once the log has been read. */
@@ -63,15 +61,15 @@ public final class NodeStore {
     private long lastDamagedSegment = LogSegment.NO_NUMBER;
     private boolean hasDamagedFiles;
     private long lastLeftSegment = LogSegment.NO_NUMBER;
-    private long freeBytes;
+    private final FreeSpace free;
     private long ownFreeBytes;
     private long draftBytes;
-    private boolean isFull;
 
     public NodeStore(Platform platform, ReplicationSettings settings) {
         this.loop = platform.loop();
         this.disk = platform.disk();
         this.settings = settings;
+        this.free = new FreeSpace(settings.reservedDiskBytes());
         this.self = platform.network().localNode();
         this.note = new SyncNote(disk, self);
         this.changes = new DirectoryChanges(disk);
@@ -215,27 +213,27 @@ public final class NodeStore {
     }
 
     public boolean canWrite() {
-        return !log.isFailing() && freeBytes >= settings.reservedDiskBytes();
+        return !log.isFailing() && free.takesWrites();
     }
 
     /** False until the disk has been measured. */
     public boolean isFull() {
-        return isFull;
+        return free.isFull();
     }
 
     /** Part of the reserve is for finishing work under way, and the rest for votes. */
     public boolean canWriteFromReserve() {
-        return !log.isFailing() && freeBytes >= settings.reservedDiskBytes() / 4;
+        return !log.isFailing() && free.takesWritesFromReserve();
     }
 
     /** Whether the reserve is near, though writes may still be taken. */
     public boolean isShortOfSpace() {
-        return freeBytes < SHORT_BELOW_RESERVES * settings.reservedDiskBytes();
+        return free.isShort();
     }
 
     /** A checkpoint stops well before the log would have to. */
     public boolean hasSpaceForCheckpoints() {
-        return canWrite() && freeBytes >= RESERVES_KEPT_FROM_CHECKPOINTS * settings.reservedDiskBytes();
+        return canWrite() && free.takesCheckpoints();
     }
 
     /**
@@ -432,16 +430,12 @@ public final class NodeStore {
     }
 
     private void measureFreeSpace() {
-        boolean wasFull = isFull;
-        freeBytes = disk.freeBytes();
+        long freeBytes = disk.freeBytes();
         long stateBytes =
                 groups.values().stream().mapToLong(GroupStore::checkpointBytes).sum();
         var claim = new DiskShares.Claim(settings.checkpointLogBytes() + stateBytes, draftBytes);
         ownFreeBytes = settings.diskShares().shareOf(self, claim, freeBytes);
-        isFull = freeBytes < settings.reservedDiskBytes();
-        if (isFull && !wasFull) {
-            LOG.warn("The disk has only {} MiB free, so this node saves no events until it has more", freeBytes >> 20);
-        }
+        free.measured(freeBytes);
     }
 
     private static UncheckedIOException unreadable(IOException cause) {
