@@ -18,6 +18,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.GZIPOutputStream;
 
 /** Calls one node with one key, or with none. */
@@ -84,8 +85,14 @@ public record TestClient(String url, String key) {
         if (headers.length > 0) {
             request.headers(headers);
         }
-        HttpResponse<String> response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString(UTF_8))
-                .join();
+        HttpResponse<String> response;
+        int attempts = 0;
+        // The nodes share this JVM's pauses, after which they refuse an admin's calls without doing anything.
+        do {
+            LockSupport.parkNanos(Duration.ofSeconds(attempts).toNanos());
+            response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString(UTF_8))
+                    .join();
+        } while (response.statusCode() == 503 && response.body().contains("stood still") && ++attempts < 4);
         return new Reply(response.statusCode(), response.headers(), response.body());
     }
 
