@@ -4,7 +4,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The disk's free space, against its reserve. Nothing has room until it has been measured. */
-final class FreeSpace {
+public final class FreeSpace {
     private static final Logger LOG = LoggerFactory.getLogger(FreeSpace.class);
     private static final int SHORT_BELOW_RESERVES = 4;
     private static final int RESERVES_KEPT_FROM_CHECKPOINTS = 2;
@@ -26,7 +26,8 @@ final class FreeSpace {
         }
     }
 
-    boolean isFull() {
+    /** False until it has been measured. */
+    public boolean isFull() {
         return isFull;
     }
 
@@ -42,7 +43,8 @@ final class FreeSpace {
         return bytes >= RESERVES_KEPT_FROM_CHECKPOINTS * reserve;
     }
 
-    boolean isShort() {
+    /** Whether the reserve is near, though writes may still be taken. */
+    public boolean isShort() {
         return bytes < SHORT_BELOW_RESERVES * reserve;
     }
 }

@@ -216,19 +216,13 @@ public final class NodeStore {
         return !log.isFailing() && free.takesWrites();
     }
 
-    /** False until the disk has been measured. */
-    public boolean isFull() {
-        return free.isFull();
+    public FreeSpace free() {
+        return free;
     }
 
     /** Part of the reserve is for finishing work under way, and the rest for votes. */
     public boolean canWriteFromReserve() {
         return !log.isFailing() && free.takesWritesFromReserve();
-    }
-
-    /** Whether the reserve is near, though writes may still be taken. */
-    public boolean isShortOfSpace() {
-        return free.isShort();
     }
 
     /** A checkpoint stops well before the log would have to. */

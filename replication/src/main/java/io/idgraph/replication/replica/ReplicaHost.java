@@ -240,7 +240,7 @@ public final class ReplicaHost implements Replicas {
 
     @Override
     public boolean isShortOfSpace() {
-        return self != null && store.isShortOfSpace();
+        return self != null && store.free().isShort();
     }
 
     @Override
@@ -255,7 +255,7 @@ public final class ReplicaHost implements Replicas {
 
     @Override
     public boolean hasFullDisk() {
-        return store.isFull();
+        return store.free().isFull();
     }
 
     @Override
