@@ -177,6 +177,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [promises-compared](promises-compared.md): the promises of 0.3.0 against those of 0.4.0.
 - [changed-tests](changed-tests.md): the tests that changed in 0.4.0.
 - [eased-tests](eased-tests.md): the tests that 0.5.0 eased or removed, and their demands now.
+- [contradictions](contradictions.md): where the documents of 0.5.0 disagreed, and which side holds.
 - [old-cases](old-cases.md): old bug reports, run against 0.5.0.
 
 ## Model-labelled reviews of 0.5.0
