@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */
 class RevocationTest {
@@ -57,6 +58,17 @@ class RevocationTest {
                         admin ->
                                 admin.revokeKey("shop", KeyHash.of("never made").id())))
                 .isEqualTo(Failure.NOT_FOUND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "keys work without the control group", withExceptions = AssertionError.class)
+    void twoNodesThatAreCutOffTogetherTakeNoRevokedKey() {
+        start(1, 5);
+        world.network().isolate(List.of("n3", "n4"));
+        revoke();
+        world.runFor(30_000);
+
+        assertThat(accepts("n4")).isFalse();
     }
 
     @Test
