@@ -7,10 +7,10 @@
   - A confirmed entry was committed, so no history has another in its place.
   - An entry that anybody applied has a committed confirmation, which survives whatever a committed entry does.
   - The log alone decides, so all replicas agree, and Raft drops nothing.
-  - A reopening from a lone log still applies all of it, since the lost disks may have had the confirmation.
+  - A reopening still applies the whole log, since disks that were lost or went back may have had the confirmation.
 - **Wrong guess:** that any new term could void the unconfirmed entries. A confirmation may then be on one disk only, while the others void the entry and give its position away. So a new leader confirms what it inherits. A doubt may void it, since positions leap there.
-- **A bug of this fix,** found by a model testing it: disks were copied after a power loss, and their restore applied a write that the restart had voided. A reopening that has most of the logs now voids unconfirmed entries too. Doing so from a lone log failed `UncertainTailTest`, which demands its last writes.
+- **A bug of this fix,** found by a model testing it: disks were copied after a power loss, and their restore applied a write that the restart had voided. It is open. Voiding unconfirmed entries in every reopening failed `UncertainTailTest`, which demands a lone log's last writes. Doing so only with most of the logs [lost an acknowledged write](old-disk-voids-acknowledged-write.md), and was undone.
 - **Rejected, by argument:** a gap in the positions at each election. It costs no time, but each event would no longer take the next position.
 - **Cost:** every write waits for two rounds. In one run of `bench --people 20000 --tenants 200 --rate 10000` on a very busy machine, the median wait rose from 23 to 35 ms, and messages and syncs by half. CPU for an event and lookups showed no change. Reads wait only for confirmed entries.
-- **Left:** level 1 keeps the bug. A lone log can bring back a voided write, as it always could an overwritten one.
-- **Tests:** `OverwrittenWriteTest.norAPosition`, `UncertainTailTest.aWriteThatAPowerLossVoidedStaysVoidWhenItsDisksAreRestored`, and `SeededFaultsTest` with confirmations. Bob's unacknowledged write is now void after snapshots, so that class demands it only from a lone disk, and demands a 410 where it compared digests.
+- **Left:** level 1 keeps the bug. A reopening can bring back a voided write, as it always could an overwritten one.
+- **Tests:** `OverwrittenWriteTest.norAPosition`, `UncertainTailTest.aWriteThatAPowerLossVoidedStaysVoidWhenItsDisksAreRestored` (expected to fail), and `SeededFaultsTest` with confirmations. Bob's unacknowledged write is now void after snapshots, so that class demands it only after a restore or an accepted loss, and demands a 410 where it compared digests.

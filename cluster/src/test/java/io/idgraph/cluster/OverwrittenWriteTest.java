@@ -34,9 +34,7 @@ class OverwrittenWriteTest extends LossFixture {
             }
         });
 
-        assertThat(idOf(tenant, "login:bob") == null)
-                .as("known to be unacknowledged")
-                .isEqualTo(restores);
+        assertThat(idOf(tenant, "login:bob")).as("may have been acknowledged").isNotNull();
     }
 
     @ParameterizedTest

@@ -25,9 +25,8 @@ public interface AppliedState {
      * Goes on past the commit index, to the end of the log, until {@link #startOver}.
      *
      * @param certainIndex after which the machine is {@linkplain StateMachine#beforeUncertainEntries warned}
-     * @param voidsUnconfirmed whether to pass over the last entries if they lack their confirmation
      */
-    void applyUncommitted(long certainIndex, boolean voidsUnconfirmed, int secondsOfLoss);
+    void applyUncommitted(long certainIndex, int secondsOfLoss);
 
     /** Builds the state machine again, from what is committed. */
     void startOver();

@@ -54,7 +54,7 @@ final class Reopening {
         pledges = new Pledges(context, store.id(), generation, present);
         checkpoints.cancelWriting();
         checkpoints.cancelFetching();
-        applier.applyUncommitted(survivors.certainIndex(store), survivors.haveMostLogs(), seconds);
+        applier.applyUncommitted(survivors.certainIndex(store), seconds);
     }
 
     boolean isDone() {

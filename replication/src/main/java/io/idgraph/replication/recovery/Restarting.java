@@ -96,8 +96,7 @@ public final class Restarting {
             admission.reset();
             owner.checkpoints().cancelWriting();
             owner.checkpoints().cancelFetching();
-            var survivors = new Survivors(present);
-            owner.applied().applyUncommitted(survivors.certainIndex(store), survivors.haveMostLogs(), seconds);
+            owner.applied().applyUncommitted(new Survivors(present).certainIndex(store), seconds);
             base = new CommitPoint(
                     EntryId.ofReopening(restart.generation()), new Membership(restart.members(), List.of()));
         }

@@ -78,14 +78,6 @@ record Survivors(Roster present) {
         return Math.max(committed, onMost);
     }
 
-    /**
-     * If so, an entry without a confirmation was unacknowledged when those logs ended, and a later doubt may have voided
-     * it. Otherwise the lost disks may have had its confirmation.
-     */
-    boolean haveMostLogs() {
-        return present.hasMajorities(state -> state.last().index() > 0);
-    }
-
     private List<String> forgetful() {
         return present.membersThatAre(state -> state.trust().isForgetful() || present.isSuperseded());
     }

@@ -46,7 +46,6 @@ final class Applier implements AppliedState {
     private Membership members = Membership.NONE;
     private boolean stepScheduled;
     private boolean appliesUncommitted;
-    private boolean voidsUnconfirmed;
     private long certainIndex;
     private int secondsOfLoss;
 
@@ -110,8 +109,7 @@ final class Applier implements AppliedState {
     }
 
     @Override
-    public void applyUncommitted(long certainIndex, boolean voidsUnconfirmed, int secondsOfLoss) {
-        this.voidsUnconfirmed = voidsUnconfirmed;
+    public void applyUncommitted(long certainIndex, int secondsOfLoss) {
         this.certainIndex = certainIndex;
         this.secondsOfLoss = secondsOfLoss;
         appliesUncommitted = true;
@@ -286,7 +284,7 @@ final class Applier implements AppliedState {
             term = entry.term();
             members = Objects.requireNonNullElse(stored.members(), members);
             if (entry.kind() == Entry.Kind.PROPOSAL
-                    || (entry.isProposal() && !Confirmations.isVoid(store.log(), index, voidsUnconfirmed))) {
+                    || (entry.isProposal() && !Confirmations.isVoid(store.log(), index))) {
                 replica.entryApplied(index, target.apply(entry.payload()));
             } else if (entry.kind() == Entry.Kind.NEW_TERM && entry.payload().length == 1) {
                 target.resumeUnderNewLeader();

@@ -23,15 +23,15 @@ final class Confirmations {
         return decidedBy(store.log(), store.log().lastIndex()) < store.commitIndex();
     }
 
-    /** Only a reopening meets an entry that nothing decides. */
-    static boolean isVoid(GroupLog log, long provisional, boolean ifUndecided) {
+    /** An entry that nothing decides is applied only by a reopening, whose lost disks may have had its confirmation. */
+    static boolean isVoid(GroupLog log, long provisional) {
         for (long index = provisional + 1; index <= log.lastIndex(); index++) {
             StoredEntry entry = log.get(index);
             if (entry.isDoubt() || entry.confirmedIndex() >= provisional) {
                 return entry.isDoubt();
             }
         }
-        return ifUndecided;
+        return false;
     }
 
     /** The index before the first provisional entry that those up to {@code last} leave open. */
