@@ -3,5 +3,6 @@
 - **Found by** the promise check `field`, on its first run after the fixes to tenants' names. 0.5.0 answers 200.
 - **Cause:** that call creates a tenant if there is none. A node that cannot reach the control group may have missed a deletion, and its 200 would then pass for a successor's creation. The writes that follow would be lost.
 - **No fix:** the far side of a cut sees the same whether or not the tenant was deleted behind it. One case needs 200, and the other must not get it. A wait is the lesser harm. The policy is saved either way.
+- **Refuted in part** by a model testing it: that holds only while a deletion may succeed without the tenant's home. [Changing that](deleted-tenant-serves-behind-a-cut.md) would mend both bugs.
 - **Changed test:** the promise check's running changes of policy now use an admin key for all tenants, which cannot create one. That is no fix, so the old demand stays as
   `RemadeTenantTest.withoutADeletionTheFarSideConfirmsAPolicyThatCouldHaveCreatedTheTenant`, which is expected to fail.

@@ -7,3 +7,4 @@
   cluster at level 1 recovers no tenant of the fifth edition. The step is gone again.
 - **Rejected:** keeping the old register beside the new. 0.5.0 would then skip the chained removals in silence.
 - **Open.** A recovery at level 1 could end before the upgrade's entry, and apply the later removals. That is untried.
+- **Test:** `FirstLevelBackupTest.itsTenantsCanServeAtTheFirstLevelSoThatTheOlderReleaseCanReturn`, which is expected to fail.

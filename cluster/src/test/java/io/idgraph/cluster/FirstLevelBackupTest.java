@@ -1,6 +1,7 @@
 package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
@@ -13,6 +14,7 @@ import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cold backup from before an upgrade was finalized is restored beside an archive from after that. */
 class FirstLevelBackupTest {
@@ -52,6 +54,13 @@ class FirstLevelBackupTest {
         finalizeUpgrade();
 
         assertThat(cluster.recover(shop, freeingFirst).keptAs()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "level 1 loads no tenant of the fifth edition", withExceptions = AssertionError.class)
+    void itsTenantsCanServeAtTheFirstLevelSoThatTheOlderReleaseCanReturn() {
+        assertThatCode(() -> cluster.recover(shop, new RecoveryRequest(false, true, false, null)))
+                .doesNotThrowAnyException();
     }
 
     private void finalizeUpgrade() {
