@@ -42,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** This build is each side of an upgrade in turn. The second node has two loops. */
 @Tag("long")
+@Tag("upgrade")
 @Timeout(600)
 class RollingUpgradeTest {
     private static final int NODES = 3;
