@@ -20,6 +20,9 @@ final class HeldSince {
     private final Map<String, Long> firstWrong = new HashMap<>();
     private final Map<String, Long> lastCut = new HashMap<>();
 
+    /** What was erased or has expired is in no profile, so it may have been anybody's. */
+    private long lastRemoval;
+
     private HeldSince(Reversal.Graph graph) {
         this.graph = graph;
     }
@@ -27,16 +30,22 @@ final class HeldSince {
     /** Oldest first. One is left out if somebody else has since cut its profile, which may have taken her real first email. */
     static List<List<String>> find(Revert plan, Reversal.Graph graph) {
         var search = new HeldSince(graph);
-        List<Revert.Wrong> links =
-                plan.wrongPairs().stream().filter(Revert.Wrong::isLinked).toList();
+        List<Revert.Wrong> links = plan.wrongPairs().stream()
+                .filter(HeldSince::mayHaveCausedADoubt)
+                .toList();
         Map<String, String> ids = search.resolve(links.stream().flatMap(wrong -> wrong.pair().stream()));
         links.forEach(wrong ->
                 profilesOf(wrong.pair(), ids).forEach(id -> search.firstWrong.merge(id, wrong.since(), Math::min)));
         List<LogEntry> unread = new ArrayList<>();
         new RangeReader(graph, plan.firstPosition(), graph.position())
                 .after(plan.firstPosition())
-                .filter(entry -> isOthersCut(entry) || (!entry.held().isEmpty() && !plan.reverts(entry)))
+                .filter(entry ->
+                        isRemoval(entry) || isOthersCut(entry) || (!entry.held().isEmpty() && !plan.reverts(entry)))
                 .forEach(entry -> {
+                    if (isRemoval(entry)) {
+                        search.lastRemoval = entry.position();
+                        return;
+                    }
                     unread.add(entry);
                     if (unread.size() == ENTRIES_PER_LOOKUP) {
                         search.take(unread);
@@ -44,6 +53,7 @@ final class HeldSince {
                 });
         search.take(unread);
         return search.found.stream()
+                .filter(held -> search.lastRemoval < held.position())
                 .filter(held ->
                         held.profiles().stream().allMatch(id -> search.lastCut.getOrDefault(id, 0L) < held.position()))
                 .map(Held::pair)
@@ -74,8 +84,21 @@ final class HeldSince {
         return ids;
     }
 
+    private static boolean mayHaveCausedADoubt(Revert.Wrong wrong) {
+        return wrong.isLinked()
+                && (PairNames.haveType(wrong.pair(), "email") || PairNames.haveType(wrong.pair(), "phone"));
+    }
+
+    private static boolean isRemoval(LogEntry entry) {
+        return (entry.op().equals("erase") || entry.op().equals("expire"))
+                && !entry.identifiers().isEmpty();
+    }
+
     private static boolean isOthersCut(LogEntry entry) {
-        return (entry.op().equals("unlink") || entry.op().equals("part")) && !Revert.hasSent(entry);
+        return (entry.op().equals("unlink")
+                        || entry.op().equals("part")
+                        || entry.op().equals("hold"))
+                && !Revert.hasSent(entry);
     }
 
     private static List<String> profilesOf(List<String> identifiers, Map<String, String> ids) {

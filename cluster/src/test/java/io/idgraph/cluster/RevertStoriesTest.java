@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevertStoriesTest {
@@ -465,6 +466,61 @@ class RevertStoriesTest {
         graph.confirm(GOOD, ADA, HERS);
         graph.link(GOOD, BOB, HERS);
         graph.confirm(GOOD, ADA, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROWSER, "email:wrong@gmail.com"})
+    void aGiftStaysHeldThoughHerOwnEmailWasErased(String wrong) {
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.confirm(BAD, ADA, wrong);
+        graph.link(GOOD, ADA, EVE);
+        graph.eraseAlone(HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROWSER, "phone:+14158672009"})
+    void aGiftStaysHeldThoughHerOwnPhoneHasExpired(String wrong) {
+        String friends = "phone:+14158672002";
+        graph.link(GOOD, ADA, PHONE);
+        long from = graph.confirm(BAD, ADA, wrong);
+        graph.link(GOOD, ADA, friends);
+        graph.expire(PHONE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, friends)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "any split retries a card that brings a first email", withExceptions = AssertionError.class)
+    void theRevertOfACookieRetriesNoStrangersCard() {
+        long from = graph.link(BAD, ADA, BROWSER);
+        graph.link(GOOD, "card:1", "phone:+14158672002");
+        graph.link(GOOD, ADA, PHONE, "card:1");
+        graph.link(GOOD, EVE, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the log does not say whose an erased identifier was",
+            withExceptions = AssertionError.class)
+    void herOwnEmailJoinsThoughAStrangersWasErased() {
+        graph.link(GOOD, BOB, "email:bob@gmail.com");
+        long from = graph.link(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, HERS);
+        graph.eraseAlone("email:bob@gmail.com");
 
         revertFrom(from);
 

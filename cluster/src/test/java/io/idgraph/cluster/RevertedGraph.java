@@ -108,6 +108,14 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
         return saveAndRepair(key, new Event(op, "ticket-" + position(), ++now, identifiers(named)));
     }
 
+    void eraseAlone(String named) {
+        saveAndRepair(GOOD, new Event(Op.ERASE, "request-" + position(), ++now, identifiers(named), Flags.ONLY_NAMED));
+    }
+
+    void expire(String named) {
+        saveAndRepair(GOOD, new Event(Op.EXPIRE, named.substring(0, named.indexOf(':')), ++now, identifiers(named)));
+    }
+
     Revert plan(LogRange range) {
         return Revert.plan(range, this, keptFrom, position(), true);
     }

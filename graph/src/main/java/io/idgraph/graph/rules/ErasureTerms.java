@@ -55,7 +55,7 @@ public final class ErasureTerms {
                 && home.policy().editionSince() != 0
                 && erasure.ts() < home.policy().editionSince()
                 && met.stream()
-                        .anyMatch(each -> each.version() > home.eventTimes().upgradePosition() || hasLostALink(each));
+                        .anyMatch(each -> home.eventTimes().hasUntracedCutBy(each.version()) || hasLostALink(each));
     }
 
     private static boolean hasLostALink(Profile profile) {

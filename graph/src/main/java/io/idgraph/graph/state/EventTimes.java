@@ -38,7 +38,7 @@ public final class EventTimes {
     /** The highest time that may have come before the fifth edition. */
     private long unnotedTo = Marks.NONE;
 
-    private long upgradePosition;
+    private long firstUntracedCut;
 
     EventTimes(Slice kept) {
         this.kept = kept;
@@ -79,29 +79,36 @@ public final class EventTimes {
                 : Times.upTo(highest);
     }
 
-    /** Where the fifth edition began. */
-    public long upgradePosition() {
-        return upgradePosition;
+    /** For a link that ends at this position and leaves no trace in its ends' counts. */
+    public void noteUntracedCut(long position) {
+        if (firstUntracedCut == 0 && unnotedTo != Marks.NONE) {
+            firstUntracedCut = position;
+        }
     }
 
-    void follow(Policy before, Policy next, long position) {
+    /** Whether a profile with this version may have lost a link in that way since the upgrade. */
+    public boolean hasUntracedCutBy(long version) {
+        return firstUntracedCut != 0 && firstUntracedCut <= version;
+    }
+
+    void follow(Policy before, Policy next) {
         if (!before.edition().isAtLeast(Edition.FIFTH)) {
             boolean isNew = next.editionSince() == 0;
-            upgradePosition = isNew ? 0 : position;
+            firstUntracedCut = 0;
             present = isNew ? Marks.NONE : next.editionSince() + SKEW_MILLIS;
             unnotedTo = isNew ? Marks.NONE : next.editionSince() + Event.UNSURE_AHEAD_MILLIS_MAX;
         }
     }
 
     void writeTo(ByteWriter out) {
-        out.zigzag(present).varint(sweptTo).zigzag(unnotedTo).varint(upgradePosition);
+        out.zigzag(present).varint(sweptTo).zigzag(unnotedTo).varint(firstUntracedCut);
     }
 
     void restore(ByteReader in) {
         present = in.zigzag();
         sweptTo = in.varint();
         unnotedTo = in.zigzag();
-        upgradePosition = in.varint();
+        firstUntracedCut = in.varint();
     }
 
     private void noteFast(long key, Times more) {

@@ -252,7 +252,7 @@ public final class Home implements AutoCloseable {
     /** Takes the next position, and checks nothing. For replaying a log, which has whole policies. */
     public void replacePolicy(Policy next) {
         counters.position++;
-        eventTimes.follow(policy, next, position());
+        eventTimes.follow(policy, next);
         setPolicy(next);
         if (edition().isAtLeast(Edition.FOURTH)) {
             repairs.takeOverFormer();

@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateEventsAfterErasureTest {
     private static final long NOW = 1_767_225_600_000L;
@@ -121,6 +122,37 @@ class LateEventsAfterErasureTest {
         assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
         assertThat(tenant.status(request("cookie:own", NOW))).isEqualTo(Status.APPLIED);
         assertThat(tenant.status(request(ADA, NOW + 3))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void itStaysRefusedAfterOneOfTheLoginsWasErasedAlone() {
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
+        tenant.apply(link(NOW, "login:bob", "cookie:c"), event(Op.RELEASE, "r", NOW, ADA, "cookie:c"));
+        assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW + 1));
+        tenant.apply(new Event(Op.ERASE, "alone", NOW + 2, List.of(identifier(ADA)), Flags.ONLY_NAMED));
+
+        assertThat(tenant.restoredCopy().status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
+    }
+
+    @Test
+    void anErasureFromBeforeTheUpgradeErasesSomebodyWhoHasANewBrowser() {
+        checkFirstDeliveryAfter(request("login:bob", NOW + 2));
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the tenant knows of a cut without a trace", withExceptions = AssertionError.class)
+    void itDoesSoAfterAStrangersLinkWasReverted() {
+        checkFirstDeliveryAfter(event(Op.UNLINK, "revert-new-1", NOW + 2, "login:bob", "cookie:his"));
+    }
+
+    private void checkFirstDeliveryAfter(Event ofStranger) {
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
+        tenant.apply(link(NOW, ADA, "cookie:old"), link(NOW, "login:bob", "cookie:his"));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW + 1));
+        tenant.apply(ofStranger, link(NOW + 3, ADA, "cookie:new"));
+
+        assertThat(tenant.status(request(ADA, NOW))).isEqualTo(Status.APPLIED);
     }
 
     private static Event suppression(long ts) {
