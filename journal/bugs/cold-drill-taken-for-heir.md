@@ -5,5 +5,6 @@
 - **Cause:** only `restore` wrote and read the notes of forks.
 - **Fix:** a census that claims an era writes them too. Its tenants keep their lineages, so the era of their oldest snapshot says which note is theirs. A recovery from another cluster's outlived folder names the doubt, and needs `--yes`.
 - **Rejected:** matching only the census's own era. A second tester showed that the usual drill recovers its tenants into a later one, and that deleted tenants were passed over.
-- **Cost:** a listing of each folder's log in such a census.
+- **Also rejected:** sparing a source that has run `backup off`, since the later folder may be its own. A drill that had recovered or deleted a tenant then won unasked.
+- **Cost:** a listing of each folder's log in such a census. A restore can also ask for `--cluster` needlessly, if after a drill production itself has begun a new folder, and has recovered or deleted a tenant.
 - **Test:** `OutlivedColdDrillTest`.

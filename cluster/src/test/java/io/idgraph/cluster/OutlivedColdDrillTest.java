@@ -65,6 +65,37 @@ class OutlivedColdDrillTest extends ColdRestoreFixture {
     }
 
     @Test
+    void norDoesItIfProductionTurnedItsBackupsOff() {
+        turnArchiveOff();
+        archive.store().copyTo(drill.archive.store());
+        drill.archive.archive();
+        ArchiveScenes.delete(drill.archive, "shop");
+
+        assertThat(drill.archive.elsewhere().run(ArchiveScenes.ALL).error()).contains("--cluster");
+    }
+
+    @Test
+    void aDrillThatRecoveredIsDoubtedThoughProductionTurnedItsBackupsOff() {
+        drill.restoreBackup();
+        drill.recover("shop", RecoveryRequest.EXACT);
+        archiveLink("login:cy");
+        turnArchiveOff();
+        archive.store().copyTo(drill.archive.store());
+        drill.archive.archive();
+
+        assertThat(drill.archive.elsewhere().failureOf(ArchiveScenes.ALL)).contains("--cluster");
+    }
+
+    @Test
+    void productionsOwnNextFolderIsNotDoubted() {
+        drill.archive.store().copyTo(archive.store());
+        turnArchiveOff();
+        archive.archive();
+
+        assertThat(archive.elsewhere().failureOf(ArchiveScenes.ALL)).isNull();
+    }
+
+    @Test
     void aDrillThatNeverWroteCastsNoDoubtOnALaterColdRestore() {
         drill.restoreBackup();
         drill.recover("shop", RecoveryRequest.EXACT);

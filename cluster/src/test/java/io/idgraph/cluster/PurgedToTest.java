@@ -223,6 +223,25 @@ class PurgedToTest extends PurgeFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a restore's source is not listed as a former archive",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatTheTenantWasRestoredFrom() {
+        tenantWithAda(1);
+        archiveFor(Duration.ofMinutes(1));
+        var next = new TestCluster(NodeSettings.defaults());
+        RestoreFixture heir = fixture.elsewhere(next);
+        next.call("n0", _ -> next.node("n0").backups().set("/next", OptionalLong.of(60_000), TimeLimit.NONE));
+        TenantEntry shop = heir.restore(ArchiveScenes.ALL);
+
+        next.call("n0", service -> service.putTenant("shop", PolicyChange.NONE.withPurgeAfter(0)));
+        long erasure = next.write("n0", shop, ERASURE).position(0);
+        next.world.runFor(Duration.ofMinutes(6).toMillis());
+
+        assertThat(heir.describe(shop).archivePurgedTo()).isLessThan(erasure);
+    }
+
+    @Test
     void aTenantThatIsSetAsideHoldsBackNoOther() {
         TenantEntry neighbour = fixture.tenant("neighbour", 2);
         int doomed = grow();

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
-import io.idgraph.cluster.archive.Eras;
 import io.idgraph.cluster.archive.Fork;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
@@ -107,10 +106,9 @@ public record OutlivedForks(Archive archive, Registers registers) {
 
     /** A cold restore keeps the lineages, so only the eras tell its tenants from those of another. Its recoveries claim later ones. */
     private CompletableFuture<Boolean> hasLeaptTo(Fork fork, long nextEra, Heir heir) {
-        // A source that has closed its folder may itself have gone on in the later one, and leapt since.
-        boolean isClosed = registers.isClosed(heir.source());
+        // A source that has closed its folder may itself have gone on in the later one, but a drill looks the same.
         if (heir.isDeleted()) {
-            return completedFuture(!isClosed && nextEra == Long.MAX_VALUE);
+            return completedFuture(nextEra == Long.MAX_VALUE);
         }
         return archive.snapshots(heir.cluster(), heir.lineage()).thenCompose(listing -> {
             if (listing.saved().isEmpty()) {
@@ -120,7 +118,7 @@ public record OutlivedForks(Archive archive, Registers registers) {
                     SnapshotManifest.fetch(archive, listing.saved().getFirst());
             return Archive.flawIn(oldest).thenApply(flaw -> {
                 long era = flaw.isPresent() ? 0 : oldest.join().head().era();
-                return era >= fork.era() && era < (isClosed ? fork.era() + Eras.MARGIN : nextEra);
+                return era >= fork.era() && era < nextEra;
             });
         });
     }
