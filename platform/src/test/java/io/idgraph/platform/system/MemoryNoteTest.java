@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class MemoryNoteTest {
@@ -61,6 +62,31 @@ class MemoryNoteTest {
 
         try (var note = new MemoryNote(memory, data)) {
             assertThat(note.others()).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a directory without a note ignores all others", withExceptions = AssertionError.class)
+    void anOriginalSeesACloneThatHasRunInItsPlaceSinceAReboot() throws IOException {
+        replaceNote(memory, Files.createDirectory(data.resolve("clone")), 2);
+
+        try (var note = new MemoryNote(memory, data)) {
+            assertThat(note.others()).hasSize(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the clone's syncs keep its note newer", withExceptions = AssertionError.class)
+    void butIgnoresOneThatHasRunBesideIt() throws IOException {
+        try (var clone = new MemoryNote(memory, Files.createDirectory(data.resolve("clone")))) {
+            clone.write(new byte[Disk.NOTE_BYTES]);
+            replaceNote(memory, data, 1);
+            ageNotes();
+            clone.write(new byte[Disk.NOTE_BYTES]);
+
+            try (var restarted = new MemoryNote(memory, data)) {
+                assertThat(restarted.others()).isEmpty();
+            }
         }
     }
 
