@@ -167,10 +167,19 @@ class UncertainTailTest extends LossFixture {
         assertThat(idOf(tenant, "cookie:promised")).as("the acknowledged write").isNotNull();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 4})
+    @Test
     @ExpectedToFail(value = "the copies may be older than its confirmation", withExceptions = AssertionError.class)
-    void aWriteThatAPowerLossVoidedStaysVoidWhenItsDisksAreRestored(int partitions) {
+    void aWriteThatAPowerLossVoidedStaysVoidWhenItsDisksAreRestored() {
+        assertStaysVoid(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the copies may be older than its confirmation", withExceptions = AssertionError.class)
+    void soDoesThatOfASpreadTenant() {
+        assertStaysVoid(4);
+    }
+
+    private void assertStaysVoid(int partitions) {
         TenantEntry tenant = tenantWithHistory(partitions);
 
         restore(voidAWrite(tenant));
