@@ -6,4 +6,4 @@
 - **Fix:** a doubt does not hold a pair of two cards or logins that gives a login its very first email. A revert retries the pairs that were held beside its wrong links (`HeldSince`), and its ID has their doubt judged anew. It leaves those whose profiles have been unlinked, parted or blocked since, and [some others](revert-freed-a-gift.md).
 - **Cost:** a revert reads the log from its range once more.
 - **Still open:** of two claims that a wrong link held, repair takes the one with the lower mark before the revert can retry them. A held pair does not keep when it first came.
-- **Test:** `doubts.txt`, and `RevertStoriesTest.herOwnEmailThatCameAfterAWrongOneJoins`.
+- **Test:** `doubts.txt`, and `RevertRetriesTest.herOwnEmailThatCameAfterAWrongOneJoins`.

@@ -7,33 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.client.LogRange;
 import io.idgraph.client.Reversal;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Edition;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-class RevertStoriesTest {
-    private static final String ADA = "login:ada";
-    private static final String BOB = "login:bob";
-    private static final String HERS = "email:ada@gmail.com";
-    private static final String EVE = "email:eve@gmail.com";
-    private static final String PHONE = "phone:+14155552671";
-    private static final String BROWSER = "cookie:c1";
-
-    private RevertedGraph graph = new RevertedGraph(Edition.CURRENT);
-
-    @AfterEach
-    void close() {
-        graph.close();
-    }
-
+class RevertStoriesTest extends RevertStory {
     @ParameterizedTest
     @EnumSource(names = {"FOURTH", "FIFTH"})
     void repairBetweenTheUnlinksWeldsNobody(Edition edition) {
@@ -424,109 +407,6 @@ class RevertStoriesTest {
         assertThat(graph.together(ADA, EVE)).isFalse();
     }
 
-    @Test
-    void herOwnEmailThatCameAfterAWrongOneJoins() {
-        long from = graph.link(BAD, ADA, EVE);
-        graph.link(GOOD, ADA, HERS);
-
-        revertFrom(from);
-
-        assertThat(graph.together(ADA, HERS)).isTrue();
-    }
-
-    @Test
-    void soDoesHerCardOnceItHasLostTheWrongEmail() {
-        graph.link(GOOD, ADA, HERS);
-        long from = graph.link(BAD, "card:1", EVE);
-        graph.link(GOOD, ADA, "card:1");
-
-        revertFrom(from);
-
-        assertThat(graph.together(ADA, "card:1")).isTrue();
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"RETRY", "UNLINK", "BLOCK"})
-    void aGiftBesideAWrongLinkStaysHeldWhateverBecameOfHerOwnEmail(Op op) {
-        graph.link(GOOD, ADA, "card:1");
-        graph.link(GOOD, HERS, "card:1");
-        long from = graph.link(BAD, ADA, BROWSER);
-        graph.link(GOOD, ADA, EVE);
-        graph.decide(GOOD, op, HERS, op == Op.BLOCK ? HERS : "card:1");
-
-        revertFrom(from);
-
-        assertThat(graph.together(ADA, EVE)).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "a held pair keeps only its latest time", withExceptions = AssertionError.class)
-    void theFirstOfTwoHeldClaimsWinsThoughItCameAgain() {
-        long from = graph.link(BAD, "login:cy", HERS);
-        graph.confirm(GOOD, ADA, HERS);
-        graph.link(GOOD, BOB, HERS);
-        graph.confirm(GOOD, ADA, HERS);
-
-        revertFrom(from);
-
-        assertThat(graph.together(ADA, HERS)).isTrue();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {BROWSER, "email:wrong@gmail.com"})
-    void aGiftStaysHeldThoughHerOwnEmailWasErased(String wrong) {
-        graph.link(GOOD, ADA, HERS);
-        long from = graph.confirm(BAD, ADA, wrong);
-        graph.link(GOOD, ADA, EVE);
-        graph.eraseAlone(HERS);
-
-        revertFrom(from);
-
-        assertThat(graph.together(ADA, EVE)).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {BROWSER, "phone:+14158672009"})
-    void aGiftStaysHeldThoughHerOwnPhoneHasExpired(String wrong) {
-        String friends = "phone:+14158672002";
-        graph.link(GOOD, ADA, PHONE);
-        long from = graph.confirm(BAD, ADA, wrong);
-        graph.link(GOOD, ADA, friends);
-        graph.expire(PHONE);
-
-        revertFrom(from);
-
-        assertThat(graph.together(ADA, friends)).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "any split retries a card that brings a first email", withExceptions = AssertionError.class)
-    void theRevertOfACookieRetriesNoStrangersCard() {
-        long from = graph.link(BAD, ADA, BROWSER);
-        graph.link(GOOD, "card:1", "phone:+14158672002");
-        graph.link(GOOD, ADA, PHONE, "card:1");
-        graph.link(GOOD, EVE, "card:1");
-
-        revertFrom(from);
-
-        assertThat(graph.together(ADA, EVE)).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the log does not say whose an erased identifier was",
-            withExceptions = AssertionError.class)
-    void herOwnEmailJoinsThoughAStrangersWasErased() {
-        graph.link(GOOD, BOB, "email:bob@gmail.com");
-        long from = graph.link(BAD, ADA, EVE);
-        graph.link(GOOD, ADA, HERS);
-        graph.eraseAlone("email:bob@gmail.com");
-
-        revertFrom(from);
-
-        assertThat(graph.together(ADA, HERS)).isTrue();
-    }
-
     private long giveHerEmailToOthers(int logins) {
         return IntStream.range(0, logins)
                 .mapToLong(i -> graph.link(BAD, "login:u" + i, HERS))
@@ -547,9 +427,5 @@ class RevertStoriesTest {
     private void adaIsIntroduced() {
         graph.link(GOOD, ADA, BROWSER);
         graph.link(GOOD, HERS, BROWSER);
-    }
-
-    private Reversal revertFrom(long position) {
-        return graph.revert(LogRange.ofPositions(position, graph.position()).sentWith(new Origin(BAD, 0).keyId()));
     }
 }

@@ -1,0 +1,118 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.RevertedGraph.BAD;
+import static io.idgraph.cluster.RevertedGraph.GOOD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Op;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which held pairs a revert tries again. */
+class RevertRetriesTest extends RevertStory {
+    @Test
+    void herOwnEmailThatCameAfterAWrongOneJoins() {
+        long from = graph.link(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    void soDoesHerCardOnceItHasLostTheWrongEmail() {
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.link(BAD, "card:1", EVE);
+        graph.link(GOOD, ADA, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, "card:1")).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RETRY", "UNLINK", "BLOCK"})
+    void aGiftBesideAWrongLinkStaysHeldWhateverBecameOfHerOwnEmail(Op op) {
+        graph.link(GOOD, ADA, "card:1");
+        graph.link(GOOD, HERS, "card:1");
+        long from = graph.link(BAD, ADA, BROWSER);
+        graph.link(GOOD, ADA, EVE);
+        graph.decide(GOOD, op, HERS, op == Op.BLOCK ? HERS : "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a held pair keeps only its latest time", withExceptions = AssertionError.class)
+    void theFirstOfTwoHeldClaimsWinsThoughItCameAgain() {
+        long from = graph.link(BAD, "login:cy", HERS);
+        graph.confirm(GOOD, ADA, HERS);
+        graph.link(GOOD, BOB, HERS);
+        graph.confirm(GOOD, ADA, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROWSER, "email:wrong@gmail.com"})
+    void aGiftStaysHeldThoughHerOwnEmailWasErased(String wrong) {
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.confirm(BAD, ADA, wrong);
+        graph.link(GOOD, ADA, EVE);
+        graph.eraseAlone(HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROWSER, "phone:+14158672009"})
+    void aGiftStaysHeldThoughHerOwnPhoneHasExpired(String wrong) {
+        String friends = "phone:+14158672002";
+        graph.link(GOOD, ADA, PHONE);
+        long from = graph.confirm(BAD, ADA, wrong);
+        graph.link(GOOD, ADA, friends);
+        graph.expire(PHONE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, friends)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "any split retries a card that brings a first email", withExceptions = AssertionError.class)
+    void theRevertOfACookieRetriesNoStrangersCard() {
+        long from = graph.link(BAD, ADA, BROWSER);
+        graph.link(GOOD, "card:1", "phone:+14158672002");
+        graph.link(GOOD, ADA, PHONE, "card:1");
+        graph.link(GOOD, EVE, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the log does not say whose an erased identifier was",
+            withExceptions = AssertionError.class)
+    void herOwnEmailJoinsThoughAStrangersWasErased() {
+        graph.link(GOOD, BOB, "email:bob@gmail.com");
+        long from = graph.link(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, HERS);
+        graph.eraseAlone("email:bob@gmail.com");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+}
