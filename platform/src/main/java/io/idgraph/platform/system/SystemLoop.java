@@ -240,7 +240,8 @@ public final class SystemLoop implements Loop, AutoCloseable {
             return;
         }
         long end = System.nanoTime() + TURN_NANOS;
-        for (Runnable task; System.nanoTime() < end && (task = urgent.poll()) != null; ) {
+        // The first runs whatever the time, or a thread that lost its core here would let ordinary tasks pass it.
+        for (Runnable task = urgent.poll(); task != null; task = System.nanoTime() < end ? urgent.poll() : null) {
             runNow(task);
         }
         runAll(afterTurn);

@@ -36,22 +36,21 @@ class SystemLoopTest {
     @Test
     void urgentTasksGoFirstButCannotKeepOthersOut() throws Exception {
         List<String> order = new ArrayList<>();
-        CompletableFuture<Void> done = new CompletableFuture<>();
+        CompletableFuture<Void> floodEnded = new CompletableFuture<>();
         loop.executeFirst(() -> {
-            loop.execute(() -> {
-                order.add("ordinary");
-                done.complete(null);
-            });
+            loop.execute(() -> order.add("ordinary"));
             loop.executeFirst(new Runnable() {
                 @Override
                 public void run() {
-                    if (!done.isDone()) {
+                    if (order.isEmpty()) {
                         loop.executeFirst(this);
+                    } else {
+                        floodEnded.complete(null);
                     }
                 }
             });
         });
-        done.get();
+        floodEnded.get();
         loop.eventLoop()
                 .submit(() -> {
                     loop.execute(() -> order.add("earlier"));
