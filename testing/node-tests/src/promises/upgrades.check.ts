@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { mkdir, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdir, readFile, readlink, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -20,7 +20,8 @@ async function buildRelease(nodes: Nodes, level: number): Promise<string> {
   const levels = `OF_THIS_RELEASE = new Levels(${level - 1}, ${level});`;
   await mkdir(cwd);
   await writeFile(join(cwd, "Levels.java"), (await readFile(LEVELS, "utf8")).replace(/OF_THIS_RELEASE = .*;/, levels));
-  const javac = process.env.JAVA_HOME ? join(process.env.JAVA_HOME, "bin/javac") : "javac";
+  // The launcher's JDK need not be the default one.
+  const javac = `${await readlink(`/proc/${nodes.pid(0)}/exe`)}c`;
   await promisify(execFile)(javac, ["-proc:none", "-cp", classPath, "-d", ".", "Levels.java"], { cwd });
   return `-cp ${classPath}`;
 }

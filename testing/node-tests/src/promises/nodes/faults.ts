@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -22,6 +23,34 @@ export async function restart(nodes: Nodes, victims: number[], outageMs = SHORT_
 
 export function pause(nodes: Nodes, node: number): Promise<void> {
   return nodes.whilePaused(node, () => sleep(LONG_OUTAGE_MS));
+}
+
+/** Needs libfaketime, whose notation the offset has. */
+export async function runWithWrongClock(nodes: Nodes, node: number, offset: string): Promise<void> {
+  await nodes.kill(node);
+  await nodes.up(nodes.size, [], {
+    LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    FAKETIME: offset,
+    FAKETIME_DONT_FAKE_MONOTONIC: "1",
+    FAKETIME_FORCE_MONOTONIC_FIX: "0",
+    NO_FAKE_STAT: "1",
+  });
+  await awaitProblem(nodes, "clock");
+  await sleep(LONG_OUTAGE_MS);
+  await restart(nodes, [node]);
+}
+
+/** Every write to a file fails, as on a disk that is full. */
+export async function failDisk(nodes: Nodes, node: number): Promise<void> {
+  execFileSync("prlimit", [`--pid=${nodes.pid(node)}`, "--fsize=0"]);
+  await awaitProblem(nodes, "disk_failed");
+  await restart(nodes, [node]);
+}
+
+function awaitProblem(nodes: Nodes, wanted: string): Promise<unknown> {
+  return eventually(`the problem ${wanted}`, async () =>
+    (await nodes.view()).problems.some(({ kind }) => kind === wanted),
+  );
 }
 
 export async function loseDisk(nodes: Nodes, node: number, disk: Disk): Promise<void> {

@@ -71,10 +71,10 @@ export class Nodes {
   }
 
   /** Starts the nodes that are not running, and returns once they serve. */
-  async up(size = this.size, options: string[] = []): Promise<void> {
+  async up(size = this.size, options: string[] = [], variables: Record<string, string> = {}): Promise<void> {
     const layout = ["--dir", this.directory, "--port", String(this.ports.base), "--nodes", String(size)];
     const forNodes = [`--loops=${LOOPS}`, ...this.options, ...options];
-    const { code, stderr } = await idgraph(["up", ...layout, "--keep-keys", "--", ...forNodes]);
+    const { code, stderr } = await idgraph(["up", ...layout, "--keep-keys", "--", ...forNodes], variables);
     if (code !== 0) {
       throw new Error(`idgraph up failed: ${stderr}`);
     }
