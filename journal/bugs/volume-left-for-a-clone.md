@@ -7,7 +7,5 @@
 - **A bug of this fix,** found by a model testing it: a rehearsal on unmarked clones made the running originals old at their next start. Only notes that are newer than the directory's own now count.
 - **Cost:** originals that were stopped throughout such a rehearsal are old, and need a restore. Marked clones are harmless.
 - **Left:** a clone that ran on another machine, which [looks like a restart](../disks-that-look-alike.md).
-- **Also open,** both found by a model testing the rule about newer notes on real nodes. No fix has been tried. Each has a test in `MemoryNoteTest` that is expected to fail, and shows only which notes are read:
-  - After a reboot the original has no note, and so ignores that of a clone which has run since. It serves without the clone's writes.
-  - Originals that restart while a rehearsal on unmarked clones still runs are old, since its idle syncs keep its notes newer. All groups stall.
+- **Two more bugs** led to [another rule](clones-stall-their-originals.md).
 - **Tests:** `UnseenRollbackTest.norAVolumeThatItsNodeLeftForAClone` and `MemoryNoteTest.andSeesOthersOnlyWhileTheyAreNewer`.

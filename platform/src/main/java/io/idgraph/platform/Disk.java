@@ -70,8 +70,11 @@ public interface Disk {
     /** All zeros if there is none. */
     byte[] lastNote();
 
-    /** Those of the machine's other directories that were newer than this one's when it was opened. */
-    List<byte[]> otherNotes();
+    /** @param isInUse whether a process had that directory open */
+    record OtherNote(byte[] bytes, boolean isInUse) {}
+
+    /** Those of the machine's other directories that were in use, or newer than this one's, when it was opened. */
+    List<OtherNote> otherNotes();
 
     /** Keeps the era of a restore in the same way. */
     void noteEra(int era);

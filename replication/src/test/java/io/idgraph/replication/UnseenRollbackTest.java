@@ -193,6 +193,26 @@ class UnseenRollbackTest {
         cluster.assertWaitsForAAndLosesNothing();
     }
 
+    @Test
+    void norOneWhoseCloneBeganBesideIt() {
+        cluster.machine("c").kill();
+        cluster.machine("b").kill();
+        Drive.Image leftBehind = cluster.drive("b").copy();
+        cluster.drive("b").mountAtOtherPath();
+        cluster.drive("b").useOtherPath(true);
+        cluster.start("b");
+        cluster.vouch();
+        writeAndKillAll();
+
+        cluster.drive("b").restore(leftBehind, true);
+        cluster.drive("b").mountAtOtherPath();
+        cluster.drive("b").useOtherPath(false);
+        List.of("b", "c").forEach(cluster::start);
+
+        assertWaitsOrHasEveryWrite();
+        cluster.assertWaitsForAAndLosesNothing();
+    }
+
     private void writeWithCAndThenWithout() {
         cluster.write(1);
         cluster.world.runFor(6_000);

@@ -177,7 +177,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public List<byte[]> otherNotes() {
+    public List<OtherNote> otherNotes() {
         return note.others();
     }
 

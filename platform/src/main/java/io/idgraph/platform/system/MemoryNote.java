@@ -3,11 +3,13 @@ package io.idgraph.platform.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.idgraph.platform.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
@@ -19,7 +21,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +33,13 @@ import org.slf4j.LoggerFactory;
 final class MemoryNote implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryNote.class);
 
-    private final List<byte[]> others = new ArrayList<>();
+    private static final int LOCK_TRIES = 100;
+    private static final long LOCK_PAUSE_NANOS = 1_000_000;
+
+    /** Closing any descriptor of a file frees the process's lock on it, so these are not read again. */
+    private static final Set<Path> OPEN_HERE = ConcurrentHashMap.newKeySet();
+
+    private final List<Disk.OtherNote> others = new ArrayList<>();
     private byte[] note = new byte[Disk.NOTE_BYTES];
     private @Nullable Path file;
     private @Nullable FileChannel channel;
@@ -38,26 +49,27 @@ final class MemoryNote implements AutoCloseable {
         this(sharedMemory, dataDirectory, "");
     }
 
-    /** @param suffix not empty for a second note. Reading the others would then free the lock on the first */
+    /** @param suffix not empty for a second note, which is compared with no others */
     MemoryNote(Path sharedMemory, Path dataDirectory, String suffix) {
         try {
             Path notes = ownDirectory(sharedMemory);
             Path path = dataDirectory.toRealPath();
             byte[] whereabouts = Whereabouts.of(path);
             file = notes.resolve(UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)) + suffix);
-            if (suffix.isEmpty()) {
-                readOthers(notes, Files.exists(file) ? Files.getLastModifiedTime(file) : FileTime.from(Instant.MAX));
-            }
+            OPEN_HERE.add(file);
             channel = OwnerOnly.open(file, CREATE, WRITE);
             byte[] found = Files.readAllBytes(file);
             note = Arrays.copyOf(found, Disk.NOTE_BYTES);
+            lock(channel);
+            if (suffix.isEmpty()) {
+                boolean isBlank = Arrays.equals(note, new byte[Disk.NOTE_BYTES]);
+                readOthers(notes, isBlank ? FileTime.from(Instant.MIN) : Files.getLastModifiedTime(file));
+            }
             // The file's time must stay that of the last sync.
             if (!Arrays.equals(whereaboutsIn(found), whereabouts)) {
                 channel.write(ByteBuffer.wrap(whereabouts), Disk.NOTE_BYTES);
                 channel.truncate(Disk.NOTE_BYTES + whereabouts.length);
             }
-            // Last, since closing any descriptor of a file frees the process's lock on it.
-            tryLock(channel);
         } catch (IOException e) {
             LOG.info("Cannot keep a note in {}, so each restart counts as a reboot: {}", sharedMemory, e.toString());
         }
@@ -67,7 +79,7 @@ final class MemoryNote implements AutoCloseable {
         return note.clone();
     }
 
-    List<byte[]> others() {
+    List<Disk.OtherNote> others() {
         return others;
     }
 
@@ -90,6 +102,9 @@ final class MemoryNote implements AutoCloseable {
         if (channel != null) {
             channel.close();
         }
+        if (file != null) {
+            OPEN_HERE.remove(file);
+        }
     }
 
     /** Anyone may create files in shared memory, so the directory may be a stranger's. */
@@ -104,14 +119,17 @@ final class MemoryNote implements AutoCloseable {
     }
 
     private void readOthers(Path notes, FileTime after) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(notes, other -> !other.equals(file))) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(notes, other -> !OPEN_HERE.contains(other))) {
             for (Path other : files) {
-                try {
-                    byte[] bytes = Files.readAllBytes(other);
-                    if (Files.getLastModifiedTime(other).compareTo(after) > 0) {
-                        others.add(Arrays.copyOf(bytes, Disk.NOTE_BYTES));
+                try (FileChannel opened = FileChannel.open(other, READ)) {
+                    boolean isInUse = !tryLock(opened, true);
+                    byte[] bytes = Channels.newInputStream(opened).readAllBytes();
+                    if (isInUse || Files.getLastModifiedTime(other).compareTo(after) > 0) {
+                        others.add(new Disk.OtherNote(Arrays.copyOf(bytes, Disk.NOTE_BYTES), isInUse));
                     }
-                    deleteIfOrphan(other, bytes);
+                    if (!isInUse && isOrphan(bytes)) {
+                        Files.delete(other);
+                    }
                 } catch (IOException e) {
                     LOG.debug("Cannot judge {}, which another node may have deleted first", other, e);
                 } catch (InvalidPathException e) {
@@ -121,24 +139,24 @@ final class MemoryNote implements AutoCloseable {
         }
     }
 
-    private static void deleteIfOrphan(Path note, byte[] bytes) throws IOException {
-        if (bytes.length > Disk.NOTE_BYTES && Whereabouts.isKnownToBeGone(whereaboutsIn(bytes))) {
-            try (FileChannel orphan = FileChannel.open(note, WRITE)) {
-                if (tryLock(orphan)) {
-                    Files.delete(note);
-                }
-            }
-        }
+    private static boolean isOrphan(byte[] file) throws IOException {
+        return file.length > Disk.NOTE_BYTES && Whereabouts.isKnownToBeGone(whereaboutsIn(file));
     }
 
     private static byte[] whereaboutsIn(byte[] file) {
         return Arrays.copyOfRange(file, Math.min(Disk.NOTE_BYTES, file.length), file.length);
     }
 
-    /** A running node locks its note, which it needs even if its directory is moved away for a while. */
-    private static boolean tryLock(FileChannel note) throws IOException {
+    /** Shows that the directory is in use. Another node that starts may have the lock for a moment. */
+    private static void lock(FileChannel note) throws IOException {
+        for (int tries = 0; tries < LOCK_TRIES && !tryLock(note, false); tries++) {
+            LockSupport.parkNanos(LOCK_PAUSE_NANOS);
+        }
+    }
+
+    private static boolean tryLock(FileChannel note, boolean isShared) throws IOException {
         try {
-            return note.tryLock() != null;
+            return note.tryLock(0, Long.MAX_VALUE, isShared) != null;
         } catch (OverlappingFileLockException heldByThisProcess) {
             return false;
         }

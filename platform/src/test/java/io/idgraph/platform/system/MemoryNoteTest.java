@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class MemoryNoteTest {
@@ -54,7 +53,7 @@ class MemoryNoteTest {
             try (var note = new MemoryNote(memory, data)) {
                 assertThat(note.others())
                         .singleElement()
-                        .satisfies(other -> assertThat(other).containsOnly(2));
+                        .satisfies(other -> assertThat(other.bytes()).containsOnly(2));
             }
         }
 
@@ -66,27 +65,50 @@ class MemoryNoteTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a directory without a note ignores all others", withExceptions = AssertionError.class)
     void anOriginalSeesACloneThatHasRunInItsPlaceSinceAReboot() throws IOException {
         replaceNote(memory, Files.createDirectory(data.resolve("clone")), 2);
+        ageNotes();
 
-        try (var note = new MemoryNote(memory, data)) {
-            assertThat(note.others()).hasSize(1);
+        for (int opening = 0; opening < 2; opening++) {
+            try (var note = new MemoryNote(memory, data)) {
+                assertThat(note.others()).extracting(Disk.OtherNote::isInUse).containsExactly(false);
+            }
+        }
+    }
+
+    /** A node of two loops, which runs until its input ends. */
+    static final class OtherProcess {
+        static void main(String[] paths) throws IOException {
+            try (var _ = new MemoryNote(Path.of(paths[0]), Path.of(paths[1]));
+                    var _ = new MemoryNote(Path.of(paths[0]), Path.of(paths[2]))) {
+                System.out.println("open");
+                System.in.readAllBytes();
+            }
         }
     }
 
     @Test
-    @ExpectedToFail(value = "the clone's syncs keep its note newer", withExceptions = AssertionError.class)
-    void butIgnoresOneThatHasRunBesideIt() throws IOException {
-        try (var clone = new MemoryNote(memory, Files.createDirectory(data.resolve("clone")))) {
-            clone.write(new byte[Disk.NOTE_BYTES]);
-            replaceNote(memory, data, 1);
-            ageNotes();
-            clone.write(new byte[Disk.NOTE_BYTES]);
+    void andWhichDirectoriesAnotherProcessHasOpen(@TempDir Path first, @TempDir Path second) throws Exception {
+        Process other = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        OtherProcess.class.getName(),
+                        memory.toString(),
+                        first.toString(),
+                        second.toString())
+                .start();
+        try (var _ = other.getOutputStream()) {
+            assertThat(other.inputReader().lines().anyMatch("open"::equals)).isTrue();
 
-            try (var restarted = new MemoryNote(memory, data)) {
-                assertThat(restarted.others()).isEmpty();
+            try (var note = new MemoryNote(memory, data)) {
+                assertThat(note.others()).extracting(Disk.OtherNote::isInUse).containsExactly(true, true);
             }
+        }
+        other.waitFor();
+
+        try (var note = new MemoryNote(memory, data)) {
+            assertThat(note.others()).extracting(Disk.OtherNote::isInUse).containsExactly(false, false);
         }
     }
 

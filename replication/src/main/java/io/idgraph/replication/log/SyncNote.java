@@ -15,8 +15,23 @@ final class SyncNote {
         CUT_SHORT,
         /** The node last wrote to a clone elsewhere, or to other data at this path, as when a volume was not mounted. */
         REPLACED,
-        /** The directory has no note, or has since been written to by a node that kept its note elsewhere. */
+        /** The directory has no note, has since been written to under another one, or has a clone that ran beside it. */
         UNKNOWN
+    }
+
+    private record Content(long identity, int segment, int writer, long salt, long length) {
+        static Content of(byte[] note) {
+            var in = new ByteReader(note);
+            return new Content(in.i64(), in.i32(), in.i32(), in.i64(), in.i64());
+        }
+
+        boolean isBy(int node) {
+            return writer != 0 && (writer | 1) == node;
+        }
+
+        boolean ranBesideClone() {
+            return writer != 0 && (writer & 1) == 0;
+        }
     }
 
     private final Disk disk;
@@ -25,6 +40,9 @@ final class SyncNote {
     private final int writer;
 
     private boolean isWithheld;
+
+    /** Whether this directory and a clone have run at once. The note says so by clearing the writer's lowest bit. */
+    private boolean ranBesideClone;
 
     SyncNote(Disk disk, String node) {
         this.disk = disk;
@@ -47,40 +65,50 @@ final class SyncNote {
         disk.note(new ByteWriter(Disk.NOTE_BYTES)
                 .i64(newest.link.identity())
                 .i32(Math.toIntExact(newest.number))
-                .i32(writer)
+                .i32(ranBesideClone ? writer ^ 1 : writer)
                 .i64(newest.file.salt())
                 .i64(newest.length)
                 .array());
     }
 
+    /**
+     * A clone with a later segment has run since it was made. If the two have only taken turns, it ran in this one's
+     * place. Otherwise either may be a rehearsal, and only the peers can tell which.
+     */
     Verdict judge(List<LogSegment> chain) {
-        if (disk.otherNotes().stream().anyMatch(other -> isOfLaterClone(new ByteReader(other), chain.getLast()))) {
+        LogSegment newest = chain.getLast();
+        Content own = Content.of(disk.lastNote());
+        ranBesideClone = own.identity() == newest.link.identity() && own.ranBesideClone();
+        boolean hasLaterClone = false;
+        for (Disk.OtherNote other : disk.otherNotes()) {
+            Content note = Content.of(other.bytes());
+            if (note.identity() == newest.link.identity() && note.isBy(writer)) {
+                ranBesideClone |= other.isInUse() || note.ranBesideClone();
+                hasLaterClone |= note.segment() > newest.number;
+            }
+        }
+
+        if (hasLaterClone && !ranBesideClone) {
             return Verdict.REPLACED;
         }
-
-        ByteReader note = new ByteReader(disk.lastNote());
-        long identity = note.i64();
-        long number = note.i32();
-        boolean isOwn = note.i32() == writer;
-        long salt = note.i64();
-        long length = note.i64();
-        if (identity != chain.getLast().link.identity()) {
-            return isOwn ? Verdict.REPLACED : Verdict.UNKNOWN;
-        }
-        if (length == 0 || number < chain.getFirst().number) {
-            return Verdict.UNKNOWN;
-        }
-        if (chain.stream().noneMatch(segment -> segment.file.salt() == salt && segment.length >= length)) {
-            return Verdict.CUT_SHORT;
-        }
-        return chain.stream().allMatch(segment -> hasAtMostOneFrameAfter(segment, number, length))
-                ? Verdict.WHOLE
-                : Verdict.UNKNOWN;
+        Verdict byOwn = judgeBy(own, chain);
+        return hasLaterClone && byOwn == Verdict.WHOLE ? Verdict.UNKNOWN : byOwn;
     }
 
-    /** Each start begins a segment. */
-    private boolean isOfLaterClone(ByteReader note, LogSegment newest) {
-        return note.i64() == newest.link.identity() && note.i32() > newest.number && note.i32() == writer;
+    private Verdict judgeBy(Content note, List<LogSegment> chain) {
+        if (note.identity() != chain.getLast().link.identity()) {
+            return note.isBy(writer) ? Verdict.REPLACED : Verdict.UNKNOWN;
+        }
+        if (note.length() == 0 || note.segment() < chain.getFirst().number) {
+            return Verdict.UNKNOWN;
+        }
+        if (chain.stream()
+                .noneMatch(segment -> segment.file.salt() == note.salt() && segment.length >= note.length())) {
+            return Verdict.CUT_SHORT;
+        }
+        return chain.stream().allMatch(segment -> hasAtMostOneFrameAfter(segment, note.segment(), note.length()))
+                ? Verdict.WHOLE
+                : Verdict.UNKNOWN;
     }
 
     /** A node can be killed between writing a frame and noting it, and again at the first frame of each later start. */

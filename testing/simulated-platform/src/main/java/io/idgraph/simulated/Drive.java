@@ -38,6 +38,7 @@ public final class Drive {
 
     byte[] noteAtOtherPath = new byte[Disk.NOTE_BYTES];
 
+    boolean isOtherPathInUse;
     int era;
 
     long changesOnLoop;
@@ -178,6 +179,10 @@ public final class Drive {
         byte[] left = note;
         note = noteAtOtherPath;
         noteAtOtherPath = left;
+    }
+
+    public void useOtherPath(boolean isInUse) {
+        isOtherPathInUse = isInUse;
     }
 
     public byte[] contentOf(String name) {

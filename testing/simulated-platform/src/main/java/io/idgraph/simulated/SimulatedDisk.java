@@ -129,8 +129,8 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public List<byte[]> otherNotes() {
-        return List.of(drive.noteAtOtherPath);
+    public List<OtherNote> otherNotes() {
+        return List.of(new OtherNote(drive.noteAtOtherPath, drive.isOtherPathInUse));
     }
 
     @Override

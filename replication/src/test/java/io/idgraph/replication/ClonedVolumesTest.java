@@ -1,0 +1,66 @@
+package io.idgraph.replication;
+
+import static io.idgraph.replication.TestCluster.ABC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.simulated.Drive;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Unmarked clones of every volume run on the same machines, and then the originals start. */
+class ClonedVolumesTest {
+    private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+    private List<Drive.Image> volumes = List.of();
+
+    @BeforeEach
+    void cloneVolumes() {
+        cluster.write(1);
+        ABC.forEach(node -> cluster.machine(node).kill());
+        volumes = ABC.stream().map(node -> cluster.drive(node).copy()).toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void aRehearsalBesideTheOriginalsDoesNotStallThem(boolean beganBesideThem, boolean stillRuns) {
+        startAtOtherPaths(beganBesideThem);
+
+        startAtOtherPaths(stillRuns);
+
+        cluster.write(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cluster may as well have moved to the clones", withExceptions = AssertionError.class)
+    void norDoesOneWhileTheyAreStopped() {
+        startAtOtherPaths(false);
+
+        startAtOtherPaths(false);
+
+        cluster.write(1);
+    }
+
+    @Test
+    void volumesThatTheClusterHasLeftDoNotServe() {
+        startAtOtherPaths(false);
+        cluster.write(3);
+
+        startAtOtherPaths(false);
+
+        assertThat(cluster.leaders(0)).isEmpty();
+    }
+
+    private void startAtOtherPaths(boolean isEachTwinInUse) {
+        ABC.forEach(node -> cluster.machine(node).kill());
+        for (String node : ABC) {
+            cluster.drive(node).restore(volumes.get(ABC.indexOf(node)), true);
+            cluster.drive(node).mountAtOtherPath();
+            cluster.drive(node).useOtherPath(isEachTwinInUse);
+            cluster.start(node);
+        }
+        cluster.world.runFor(20_000);
+    }
+}
