@@ -68,7 +68,6 @@ final class Cutter {
                 claims.hold(a, b, claim, claim.uncut());
             } else if (claim != null && !claim.isHeld()) {
                 retries.noteWaiting(a.draft());
-                home.eventTimes().noteUntracedCut(home.position());
                 claims.hold(a, b, claim, claim.partedBy(home.position()).with(Claim.DEFERRED, wasDeferred));
                 removeEdge(a, b);
             }
@@ -123,7 +122,6 @@ final class Cutter {
         PairRecord retraction =
                 PairRecord.retracted(state, mark, !id.saysNew() && (keepsDoubt || id.says(Was.DOUBTED)));
         if (claim != null && reverts) {
-            home.eventTimes().noteUntracedCut(home.position());
             claims.drop(a, b, claim);
         }
         // An unlink without a date is only known to be as new as the mark.
@@ -170,7 +168,6 @@ final class Cutter {
 
     private void holdAsShared(End a, End b) {
         Claim linked = Objects.requireNonNull(claims.of(a, b));
-        home.eventTimes().noteUntracedCut(home.position());
         claims.hold(a, b, linked, linked.partedBy(isFifth() ? home.position() : 0));
         removeEdge(a, b);
     }

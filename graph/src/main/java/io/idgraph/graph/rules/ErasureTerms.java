@@ -3,15 +3,12 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Shown;
-import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.OpHash;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether an erasure has met what its sender meant. */
@@ -41,27 +38,8 @@ public final class ErasureTerms {
             }
         }
         return erasure.is(Flags.IF_ONE_PERSON)
-                        && (wasRefused
-                                || mayHaveBeenRefusedUnnoted(home, erasure, met)
-                                || met.stream().anyMatch(home.limits()::mayBeSeveralPeople))
+                        && (wasRefused || met.stream().anyMatch(home.limits()::mayBeSeveralPeople))
                 ? Status.SEVERAL_PEOPLE
                 : null;
-    }
-
-    /** No refusal was remembered before the fifth edition. It matters only if a profile has been split since. */
-    private static boolean mayHaveBeenRefusedUnnoted(Home home, Event erasure, List<Profile> met) {
-        return home.edition().isAtLeast(Edition.FIFTH)
-                && !erasure.is(Flags.RECEIVED)
-                && home.policy().editionSince() != 0
-                && erasure.ts() < home.policy().editionSince()
-                && met.stream()
-                        .anyMatch(each -> home.eventTimes().hasUntracedCutBy(each.version()) || hasLostALink(each));
-    }
-
-    private static boolean hasLostALink(Profile profile) {
-        return IntStream.range(0, profile.members().slots())
-                .filter(profile::has)
-                .mapToObj(profile.holds()::of)
-                .anyMatch(partners -> partners.partners() > partners.held() || partners.get(Partners.Count.CUTS) > 0);
     }
 }

@@ -145,7 +145,6 @@ final class Remover {
 
     /** Adds the steps that remove a member which has no held pair. */
     void remove(End leaver) {
-        home.eventTimes().noteUntracedCut(home.position());
         retries.noteWaiting(leaver.draft());
         profiles.willChange(leaver.draft());
         Edges edges = leaver.profile().edges();

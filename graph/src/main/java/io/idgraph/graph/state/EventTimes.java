@@ -38,8 +38,6 @@ public final class EventTimes {
     /** The highest time that may have come before the fifth edition. */
     private long unnotedTo = Marks.NONE;
 
-    private long firstUntracedCut;
-
     EventTimes(Slice kept) {
         this.kept = kept;
     }
@@ -79,36 +77,22 @@ public final class EventTimes {
                 : Times.upTo(highest);
     }
 
-    /** For a link that ends at this position and leaves no trace in its ends' counts. */
-    public void noteUntracedCut(long position) {
-        if (firstUntracedCut == 0 && unnotedTo != Marks.NONE) {
-            firstUntracedCut = position;
-        }
-    }
-
-    /** Whether a profile with this version may have lost a link in that way since the upgrade. */
-    public boolean hasUntracedCutBy(long version) {
-        return firstUntracedCut != 0 && firstUntracedCut <= version;
-    }
-
     void follow(Policy before, Policy next) {
         if (!before.edition().isAtLeast(Edition.FIFTH)) {
             boolean isNew = next.editionSince() == 0;
-            firstUntracedCut = 0;
             present = isNew ? Marks.NONE : next.editionSince() + SKEW_MILLIS;
             unnotedTo = isNew ? Marks.NONE : next.editionSince() + Event.UNSURE_AHEAD_MILLIS_MAX;
         }
     }
 
     void writeTo(ByteWriter out) {
-        out.zigzag(present).varint(sweptTo).zigzag(unnotedTo).varint(firstUntracedCut);
+        out.zigzag(present).varint(sweptTo).zigzag(unnotedTo);
     }
 
     void restore(ByteReader in) {
         present = in.zigzag();
         sweptTo = in.varint();
         unnotedTo = in.zigzag();
-        firstUntracedCut = in.varint();
     }
 
     private void noteFast(long key, Times more) {

@@ -19,8 +19,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateEventsAfterErasureTest {
@@ -107,9 +105,9 @@ class LateEventsAfterErasureTest {
         assertThat(back.status(event(Op.UNSUPPRESS, "new", NOW + 60, ADA))).isEqualTo(Status.APPLIED);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"ticket", "revert-new-1"})
-    void anErasureThatWasRefusedBeforeTheUpgradeStaysRefusedAfterASplit(String id) {
+    @Test
+    @ExpectedToFail(value = "the fourth edition keeps no refusals", withExceptions = AssertionError.class)
+    void anErasureThatWasRefusedBeforeTheUpgradeStaysRefusedAfterASplit() {
         tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
         tenant.apply(
                 link(NOW, "login:cy", "cookie:own"),
@@ -117,7 +115,7 @@ class LateEventsAfterErasureTest {
                 event(Op.RELEASE, "r", NOW, ADA, "cookie:c"));
         assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
         tenant.home.changePolicy(PolicyChange.upgrade(NOW + 1));
-        tenant.apply(event(Op.UNLINK, id, NOW + 2, ADA, "cookie:c"));
+        tenant.apply(event(Op.UNLINK, "ticket", NOW + 2, ADA, "cookie:c"));
 
         assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
         assertThat(tenant.status(request("cookie:own", NOW))).isEqualTo(Status.APPLIED);
@@ -125,6 +123,7 @@ class LateEventsAfterErasureTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the fourth edition keeps no refusals", withExceptions = AssertionError.class)
     void itStaysRefusedAfterOneOfTheLoginsWasErasedAlone() {
         tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
         tenant.apply(link(NOW, "login:bob", "cookie:c"), event(Op.RELEASE, "r", NOW, ADA, "cookie:c"));
@@ -141,16 +140,20 @@ class LateEventsAfterErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the tenant knows of a cut without a trace", withExceptions = AssertionError.class)
     void itDoesSoAfterAStrangersLinkWasReverted() {
         checkFirstDeliveryAfter(event(Op.UNLINK, "revert-new-1", NOW + 2, "login:bob", "cookie:his"));
     }
 
-    private void checkFirstDeliveryAfter(Event ofStranger) {
+    @Test
+    void itDoesSoAfterHerOwnBrowserWasUnlinked() {
+        checkFirstDeliveryAfter(event(Op.UNLINK, "ticket", NOW + 2, ADA, "cookie:old"));
+    }
+
+    private void checkFirstDeliveryAfter(Event cut) {
         tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
         tenant.apply(link(NOW, ADA, "cookie:old"), link(NOW, "login:bob", "cookie:his"));
         tenant.home.changePolicy(PolicyChange.upgrade(NOW + 1));
-        tenant.apply(ofStranger, link(NOW + 3, ADA, "cookie:new"));
+        tenant.apply(cut, link(NOW + 3, ADA, "cookie:new"));
 
         assertThat(tenant.status(request(ADA, NOW))).isEqualTo(Status.APPLIED);
     }
