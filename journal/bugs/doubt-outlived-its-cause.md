@@ -3,7 +3,7 @@
 - **Found by** a model testing the fifth edition.
 - **It showed** in two ways. A card that was held for a second phone stayed held once it had her first email. And her email or card stayed held after the wrong email before it was reverted. The next gift then joined.
 - **Cause:** a doubt was for good.
-- **Fix:** a doubt does not hold a pair of two cards or logins that gives a login its very first email. A revert retries the pairs that were held beside its wrong links (`HeldSince`), and its ID has their doubt judged anew. It leaves those whose profiles have been unlinked, parted or blocked since, and [some others](revert-freed-a-gift.md).
-- **Cost:** a revert reads the log from its range once more.
-- **Still open:** of two claims that a wrong link held, repair takes the one with the lower mark before the revert can retry them. A held pair does not keep when it first came.
-- **Test:** `doubts.txt`, and `RevertRetriesTest.herOwnEmailThatCameAfterAWrongOneJoins`.
+- **Failed attempts:** a doubt did not hold a card that brought a first email, and a revert had the doubts beside its wrong links judged anew. Both [merged strangers](revert-freed-a-gift.md), and are removed.
+- **Fix:** her email stays held, but [keeps its place](held-first-email.md), so no gift joins.
+- **Still open:** she is split until a confirmed link or one on a later day, as in 0.5.0.
+- **Test:** `doubts.txt`, and `RevertRetriesTest.noGiftTakesThePlaceOfHerEmailThatAWrongOneHeld`. `herOwnEmailThatCameAfterAWrongOneJoins` is expected to fail.

@@ -5,12 +5,15 @@
 **Cause.** [A fix](second-email-came-through-a-card.md) held every pair between two profiles with phones. So she had no email
 when the gift came.
 
-**Fix.** That fix is undone for a pair that gives a login its first email, unless one of its ends is the second phone.
-Counting a held email as her first was considered. It would miss one that is held behind a card, and a recipient who comes
-through a card or an introduction.
+**First fix.** A pair that gave a login its first email was excepted. P2 then joined her unconfirmed, and a later exception
+for doubts let any split give her a stranger's held card.
 
-**Still open.** P2 joins her with that email, unconfirmed, as in 0.5.0. A wrong phone is the lesser fault than a wrong email
-in place of her own. A cure would link the email and hold its pair with the phone, but no link splits a profile today.
-`OpenSecondContactsTest.aSecondPhoneIsHeldThoughHerFirstEmailBringsIt`.
+**Fix.** Both exceptions are gone. The login's history notes that an email was held apart from it, whichever pair of its
+profile was held. From then on a first email needs confirming too, also through a card or an introduction, unless it is the
+login's match. Phones have such a flag too.
 
-**Test.** `doubts.txt`, "A second phone does not keep her first email out" and the next.
+**Cost.** A customer with two phones waits for a confirmed link or a later day. So does the next email or phone of one who
+has sent a gift and then lost her own. A revert does not clear the flags. A flagged login takes up to three more bytes.
+
+**Test.** `doubts.txt`, from "A second phone is held though her first email brings it", and
+`RevertRetriesTest.theRevertOfACookieRetriesNoStrangersCard`.

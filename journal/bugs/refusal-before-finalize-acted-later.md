@@ -3,7 +3,6 @@
 - **Found by** a model testing upgrades.
 - **It showed** when the profile was split, and a redelivery erased the person who had kept the shared cookie.
 - **Cause:** level 1 cannot remember a refusal.
-- **Fix:** an erasure that is dated before the upgrade is refused if its profile has changed since [a cut that left no trace](first-erasure-refused-after-upgrade.md) or has a retracted or cut pair, and so may have been split.
-- **Cost:** a first delivery that is as late is refused too, and needs a new `ts` or a confirmation.
-- **Still open:** without a `ts`, the redelivery is a new request in every byte. A split by an erasure or expiry before the upgrade leaves no trace.
-- **Test:** `LateEventsAfterErasureTest.anErasureThatWasRefusedBeforeTheUpgradeStaysRefusedAfterASplit`.
+- **Failed attempts:** three versions of a rule that refused an erasure from before the upgrade if its profile may have been split. Each [refused one person's first erasure](first-erasure-refused-after-upgrade.md), so the rule was removed.
+- **Still open.** The refusal left nothing in the state, and cannot while nodes of 0.5.0 must have the same state. So the redelivery looks like a first delivery that a split has overtaken, which erases in every edition.
+- **Test:** `LateEventsAfterErasureTest.anErasureThatWasRefusedBeforeTheUpgradeStaysRefusedAfterASplit` and the next, expected to fail.

@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -61,10 +60,6 @@ public final class Reversal {
         plan.restorations().forEach(reversal::restore);
         if (!plan.wrongPairs().isEmpty()) {
             reversal.openWelds();
-            String id = Revert.ID_OF_NEW + graph.position();
-            reversal.send(HeldSince.find(plan, graph).stream()
-                    .map(pair -> new Event("retry", id, null, pair))
-                    .toList());
         }
         return reversal;
     }
@@ -105,14 +100,6 @@ public final class Reversal {
             answers.addAll(call.apply(all.subList(from, Math.min(all.size(), from + PER_REQUEST))));
         }
         return answers;
-    }
-
-    static void resolve(Graph graph, List<String> asked, BiConsumer<String, String> withProfileId) {
-        List<Optional<String>> ids = inRequests(asked, graph::profileIds);
-        for (int i = 0; i < asked.size(); i++) {
-            String identifier = asked.get(i);
-            ids.get(i).ifPresent(id -> withProfileId.accept(identifier, id));
-        }
     }
 
     /** A release overrides the rules, so none is sent if the two ends may be different people's by now. */

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 public final class Revert {
     private static final String ID = "revert-";
 
-    /** It has the cluster take an unlink's pair off the counts that make a hub, or judge a retry's doubt anew. */
-    static final String ID_OF_NEW = ID + "new-";
+    /** It has the cluster take an unlink's pair off the counts that make a hub. */
+    private static final String ID_OF_NEW = ID + "new-";
 
     static final String ID_OF_WELD = ID + "weld-";
 

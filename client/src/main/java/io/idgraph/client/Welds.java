@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -346,7 +347,12 @@ final class Welds {
     }
 
     private void resolve(Collection<String> identifiers, BiConsumer<String, String> withProfileId) {
-        Reversal.resolve(graph, List.copyOf(identifiers), withProfileId);
+        List<String> asked = List.copyOf(identifiers);
+        List<Optional<String>> ids = Reversal.inRequests(asked, graph::profileIds);
+        for (int i = 0; i < asked.size(); i++) {
+            String identifier = asked.get(i);
+            ids.get(i).ifPresent(id -> withProfileId.accept(identifier, id));
+        }
     }
 
     private Stream<LogEntry> log() {

@@ -6,7 +6,7 @@ import io.idgraph.wire.ByteWriter;
 
 /**
  * What the rules remember of one member, as the bits of a long: how many logins, emails and phones it was ever paired
- * with, four flags, and its match. The low bits of each count come first, so that most are stored in one byte.
+ * with, some flags, and its match. The low bits of each count come first, so that most are stored in one byte.
  */
 public final class History {
     /** In place of a history, for a member whose profile has not changed since the upgrade to the fourth edition. */
@@ -23,6 +23,15 @@ public final class History {
 
     /** An unsure link has named this login or email, so its seen time may be ahead. */
     public static final long SEEN_UNSURE = 1 << 19;
+
+    /** An unconfirmed email was held apart from this login as a second contact, and may be her own. It is never cleared. */
+    public static final long HELD_EMAIL = 1L << 62;
+
+    public static final long HELD_PHONE = 1L << 63;
+
+    private static final long HELD = HELD_EMAIL | HELD_PHONE;
+    /** In the stored form those two follow the other flags. */
+    private static final int HELD_SHIFT = 42;
 
     private static final long LOGINS = 3 | 7 << 10;
     private static final long EMAILS = 3 << 2 | 7 << 13;
@@ -57,11 +66,11 @@ public final class History {
 
     /** A login's match is the first email that shared its profile, and the reverse. */
     public static boolean hasMatch(long history) {
-        return history >>> MATCH_SHIFT != 0;
+        return matchIn(history) != 0;
     }
 
     public static boolean isMatchOf(long history, long age) {
-        return history >>> MATCH_SHIFT == age + 1;
+        return matchIn(history) == age + 1;
     }
 
     /** A match never changes, so this leaves one alone. */
@@ -71,16 +80,20 @@ public final class History {
 
     /** A match is about as old as its member, so the difference is stored. */
     static void write(long history, long age, ByteWriter out) {
-        out.varint((history & (BLANK - 1)) | (hasMatch(history) ? MATCHED : 0));
+        out.varint((history & (BLANK - 1)) | ((history & HELD) >>> HELD_SHIFT) | (hasMatch(history) ? MATCHED : 0));
         if (hasMatch(history)) {
-            out.zigzag((history >>> MATCH_SHIFT) - 1 - age);
+            out.zigzag(matchIn(history) - 1 - age);
         }
     }
 
     static long read(ByteReader in, long age) {
         long stored = in.varint();
-        long history = BLANK | (stored & ~MATCHED);
+        long history = BLANK | (stored & (BLANK - 1) & ~MATCHED) | ((stored << HELD_SHIFT) & HELD);
         return is(stored, MATCHED) ? withMatch(history, age + in.zigzag()) : history;
+    }
+
+    private static long matchIn(long history) {
+        return (history & ~HELD) >>> MATCH_SHIFT;
     }
 
     private static long bitsOf(Kind kind) {

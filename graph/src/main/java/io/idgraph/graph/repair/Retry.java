@@ -7,12 +7,12 @@ import java.util.Comparator;
 
 /**
  * A held pair that is to be tried again. The natural order is that of the retries: cut pairs first, then
- * the higher level, the stronger first type, pairs not in doubt, the lower mark, and the identifiers' text.
+ * the higher level, the stronger first type, pairs not in doubt, the lower mark when it was held, and the identifiers' text.
  *
  * @param pair as its profiles spell it
  * @param seenAt the position at which it was found due
  */
-record Retry(Pair pair, boolean cut, Level level, boolean doubted, long mark, long seenAt)
+record Retry(Pair pair, boolean cut, Level level, boolean doubted, long mark, long markWhenHeld, long seenAt)
         implements Comparable<Retry> {
     static final Comparator<Identifier> BY_TEXT =
             (a, b) -> a.type().equals(b.type()) ? a.compareTo(b) : (a.type() + ':').compareTo(b.type() + ':');
@@ -21,7 +21,7 @@ record Retry(Pair pair, boolean cut, Level level, boolean doubted, long mark, lo
             .thenComparing(Retry::level)
             .thenComparing(retry -> retry.pair.a().countsAs())
             .thenComparing(Retry::doubted)
-            .thenComparingLong(Retry::mark)
+            .thenComparingLong(Retry::markWhenHeld)
             .thenComparing(retry -> retry.pair.a(), BY_TEXT)
             .thenComparing(retry -> retry.pair.b(), BY_TEXT);
     private static final int OBJECT_BYTES = 160;

@@ -87,6 +87,7 @@ final class RetryCandidates {
                     a.level(limits).orLower(b.level(limits)),
                     claim.is(LinkFlags.DOUBTED),
                     claim.mark(),
+                    claim.markWhenHeld(),
                     rounds.position));
         }
     }

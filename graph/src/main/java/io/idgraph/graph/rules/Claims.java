@@ -165,6 +165,9 @@ final class Claims {
     Claim hold(End a, End b, @Nullable Claim before, Claim after) {
         Claim held = before != null && before.isHeld() ? before : null;
         Claim stored = inCurrentForm(a, b, after);
+        if (held != null && home.edition().isAtLeast(Edition.FIFTH)) {
+            stored = stored.withMarkWhenHeld(held.markWhenHeld());
+        }
         if (held == null || held.flags() != stored.flags()) {
             stored = Objects.requireNonNull(tellEnds(a, b, held, stored, held == null ? 1 : 0, stored.mark()));
         }

@@ -38,7 +38,7 @@ final class Doubts {
     }
 
     /** The <i>subject</i> is the link's first identifier, whose own pairs have been handled first. */
-    boolean bringsAStranger(End a, End b) {
+    private boolean bringsAStranger(End a, End b) {
         End subject = workspace.end(0);
         if (!home.limits().confirmsEmails()
                 || !subject.kind.isPerson()

@@ -122,25 +122,12 @@ final class Linker {
         Claim after = switch (event.op()) {
             case LINK -> before == null ? linkAnew(event, a, b) : linkAgain(event, a, b, before);
             case RELEASE -> release(event, a, b, before);
-            default ->
-                before != null && before.isHeld()
-                        ? attempt(a, b, before, asRetried(event, a, b, before), false)
-                        : before;
+            default -> before != null && before.isHeld() ? attempt(a, b, before, before, false) : before;
         };
         if (after != null) {
             noteEffect(a, b, before, after, wasApart);
         }
         return after;
-    }
-
-    /** After a revert, a doubt may rest on nothing but a wrong pair. A block may hide what else it rests on. */
-    private Claim asRetried(EventCursor retry, End a, End b, Claim held) {
-        boolean isAsNew = held.is(LinkFlags.DOUBTED)
-                && held.reason() == HoldReason.UNCONFIRMED
-                && RevertId.of(retry, home.edition()).saysNew()
-                && !a.profile().hasCuts()
-                && !b.profile().hasCuts();
-        return isAsNew ? held.with(LinkFlags.DOUBTED, doubts.bringsAStranger(a, b)) : held;
     }
 
     private void noteEffect(End a, End b, @Nullable Claim before, Claim after, boolean wasApart) {
@@ -279,6 +266,10 @@ final class Linker {
                 a.isBlockedIn(home) || b.isBlockedIn(home) ? HoldReason.BLOCKED : trial.reasonToHold(released);
         if (reason == null) {
             return joiner.link(a, b, before, trial, released);
+        }
+        if (reason == HoldReason.UNCONFIRMED) {
+            watch.flagLoginBeside(a, trial.contactsHeldFrom(a, b));
+            watch.flagLoginBeside(b, trial.contactsHeldFrom(b, a));
         }
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, claim) : claim.is(Claim.CUT) ? claim.block() : 0;

@@ -42,7 +42,7 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
             return null;
         }
         boolean needsConfirming = !claim.is(LinkFlags.CONFIRMED | Claim.CUT);
-        if (needsConfirming && (isInDoubt() || bringsASecond())) {
+        if (needsConfirming && (claim.is(LinkFlags.DOUBTED) || bringsASecond())) {
             return HoldReason.UNCONFIRMED;
         }
         return claim.is(Claim.CUT | Claim.DEFERRED) ? reasonAfterBlock(needsConfirming) : null;
@@ -54,6 +54,17 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
                 || (reason == HoldReason.UNCONFIRMED
                         && limits.edition().isAtLeast(Edition.FIFTH)
                         && first.profile().count(Kind.LOGIN) + second.profile().count(Kind.LOGIN) > 0);
+    }
+
+    /** The flags of {@link History} that the login at one end gets if the pair is held as unconfirmed. */
+    long contactsHeldFrom(Party customer, Party other) {
+        if (!limits.edition().isAtLeast(Edition.FIFTH)
+                || customer.profile().count(Kind.LOGIN) == 0
+                || !bringsASecond()) {
+            return 0;
+        }
+        return (other.profile().count(Kind.EMAIL) > 0 ? History.HELD_EMAIL : 0)
+                | (limits.bothBring(customer.profile(), other.profile(), Kind.PHONE) ? History.HELD_PHONE : 0);
     }
 
     /** Whether it is cut, and neither end's profile has since gained anything but uncut browsers. */
@@ -128,31 +139,24 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
                 .isAbove(level);
     }
 
-    /** A card that a second phone has put in doubt must not keep her very first email out. */
-    private boolean isInDoubt() {
-        return claim.is(LinkFlags.DOUBTED)
-                && !(limits.edition().isAtLeast(Edition.FIFTH)
-                        && !first.kind().isContact()
-                        && !second.kind().isContact()
-                        && givesALoginItsFirstEmail()
-                        && !History.hasMatch((first.profile().count(Kind.EMAIL) == 0 ? first : second)
-                                .person()
-                                .history()));
-    }
-
     private boolean bringsASecond() {
-        return (limits.edition().isAtLeast(Edition.FIFTH) && !givesALoginItsFirstEmail())
-                ? bothHaveAContact()
+        return limits.edition().isAtLeast(Edition.FIFTH)
+                ? bothHaveAContact() || wouldPassAHeldContact(first, second) || wouldPassAHeldContact(second, first)
                 : isASecond(first) || isASecond(second);
     }
 
-    /** If a phone behind it kept that email out, a gift's recipient would take its place. */
-    private boolean givesALoginItsFirstEmail() {
-        Tally a = first.profile();
-        Tally b = second.profile();
-        return a.count(Kind.EMAIL) == 0
-                ? a.count(Kind.LOGIN) > 0 && b.count(Kind.EMAIL) > 0
-                : b.count(Kind.LOGIN) > 0 && b.count(Kind.EMAIL) == 0;
+    /** Otherwise a gift's recipient would take the place of her own email or phone while that is held. */
+    private static boolean wouldPassAHeldContact(Party customer, Party other) {
+        return customer.profile().count(Kind.LOGIN) > 0
+                && ((gainsItsFirst(Kind.EMAIL, customer, other)
+                                && customer.person().is(History.HELD_EMAIL)
+                                && !customer.person().isMatchedWith(other.person()))
+                        || (gainsItsFirst(Kind.PHONE, customer, other)
+                                && customer.person().is(History.HELD_PHONE)));
+    }
+
+    private static boolean gainsItsFirst(Kind kind, Party end, Party other) {
+        return other.profile().count(kind) > 0 && end.profile().count(kind) == 0;
     }
 
     private boolean bothHaveAContact() {

@@ -14,6 +14,7 @@ import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
@@ -68,6 +69,14 @@ final class Watch {
             boolean doubted = mayBeAGifts(a, b, claim);
             contestIfOverlooked(a, b.kind, doubted);
             contestIfOverlooked(b, a.kind, doubted);
+        }
+    }
+
+    void flagLoginBeside(End end, long flags) {
+        if (flags != 0) {
+            profiles.willChange(end.draft());
+            int login = end.profile().seniors().oldest(Seniors.Role.LOGIN);
+            end.profile().setHistory(login, end.profile().history(login) | flags);
         }
     }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutAt the position at which it was cut, or 0 if it is not cut or an earlier edition cut it
  * @param pageOfOlder where its older end has filed it, or {@link Partners#NOT_FILED}
  * @param partedAt the position at which a part or a hold ended its link, or 0. The fourth edition did not keep it
+ * @param markRise how far its mark has risen while it was held under the fifth edition
  */
 public record Claim(
         @Nullable HoldReason reason,
@@ -33,7 +34,8 @@ public record Claim(
         long cutAt,
         long pageOfOlder,
         long pageOfYounger,
-        long partedAt) {
+        long partedAt,
+        long markRise) {
     /** A block has cut it, and it has not linked since. */
     public static final int CUT = 16;
     /** It is stored as a {@link PairRecord}, so its ends have counted less of it. */
@@ -52,7 +54,7 @@ public record Claim(
 
     /** One that is linked, or has yet to be tried. */
     public static Claim of(long mark, int flags) {
-        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED, 0);
+        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED, 0, 0);
     }
 
     /** The pair with this value in the pair table, or null if that is not a held pair's. */
@@ -60,7 +62,15 @@ public record Claim(
         ByteReader in = new ByteReader(value);
         if (in.skipIf(FORM)) {
             return new Claim(
-                    in.constant(REASONS), in.zigzag(), in.u8(), next(in), next(in), next(in), next(in), next(in));
+                    in.constant(REASONS),
+                    in.zigzag(),
+                    in.u8(),
+                    next(in),
+                    next(in),
+                    next(in),
+                    next(in),
+                    next(in),
+                    next(in));
         }
         PairRecord former = isPastEntry(value) ? PairRecord.NEVER_SEEN : PairRecord.of(value);
         return former.isHeld() ? from(former, hasEmail) : null;
@@ -105,7 +115,7 @@ public record Claim(
                 .zigzag(mark)
                 .u8(flags);
         int end = out.size();
-        for (long number : new long[] {block, cutAt, pageOfOlder, pageOfYounger, partedAt}) {
+        for (long number : new long[] {block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise}) {
             out.varint(number);
             end = number == 0 ? end : out.size();
         }
@@ -126,28 +136,45 @@ public record Claim(
 
     /** The mark only rises. */
     public Claim with(long ts, int newFlags) {
-        return new Claim(reason, Math.max(mark, ts), newFlags, block, cutAt, pageOfOlder, pageOfYounger, partedAt);
+        return new Claim(
+                reason, Math.max(mark, ts), newFlags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise);
     }
 
     public Claim heldAs(HoldReason newReason, long newBlock) {
         int newFlags = newReason == HoldReason.BLOCKED ? flags | DEFERRED : flags;
-        return new Claim(newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger, partedAt);
+        return new Claim(newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise);
     }
 
     public Claim cutBy(long position) {
         return new Claim(
-                HoldReason.BLOCKED, mark, flags | CUT, position, position, pageOfOlder, pageOfYounger, partedAt);
+                HoldReason.BLOCKED,
+                mark,
+                flags | CUT,
+                position,
+                position,
+                pageOfOlder,
+                pageOfYounger,
+                partedAt,
+                markRise);
     }
 
     public Claim partedBy(long position) {
         return new Claim(
-                HoldReason.SHARED, mark, flags & ~LinkFlags.PROVISIONAL, 0, 0, pageOfOlder, pageOfYounger, position);
+                HoldReason.SHARED,
+                mark,
+                flags & ~LinkFlags.PROVISIONAL,
+                0,
+                0,
+                pageOfOlder,
+                pageOfYounger,
+                position,
+                markRise);
     }
 
     /** This cut pair as if it had come during its block, so that an unblock has it judged. */
     public Claim uncut() {
         int newFlags = (flags | DEFERRED) & ~(CUT | LinkFlags.PROVISIONAL);
-        return new Claim(reason, mark, newFlags, block, 0, pageOfOlder, pageOfYounger, cutAt);
+        return new Claim(reason, mark, newFlags, block, 0, pageOfOlder, pageOfYounger, cutAt, markRise);
     }
 
     /** For a held pair, the position that ended its link, or 0 if it has always been held. */
@@ -155,8 +182,17 @@ public record Claim(
         return Math.max(cutAt, partedAt);
     }
 
+    /** Its place among rival claims, which a repeat does not change. */
+    public long markWhenHeld() {
+        return mark - markRise;
+    }
+
+    public Claim withMarkWhenHeld(long first) {
+        return new Claim(reason, mark, flags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, mark - first);
+    }
+
     public Claim filedIn(long ofOlder, long ofYounger) {
-        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger, partedAt);
+        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger, partedAt, markRise);
     }
 
     private EmailTrust trust() {
@@ -177,7 +213,7 @@ public record Claim(
                 | (former.reason() == HoldReason.BLOCKED ? DEFERRED : 0)
                 | (former.partedAPerson() ? PARTED_A_PERSON : 0);
         return new Claim(
-                former.reason(), former.mark(), flags, former.block(), 0, Partners.NOT_FILED, Partners.NOT_FILED, 0);
+                former.reason(), former.mark(), flags, former.block(), 0, Partners.NOT_FILED, Partners.NOT_FILED, 0, 0);
     }
 
     private static long next(ByteReader in) {

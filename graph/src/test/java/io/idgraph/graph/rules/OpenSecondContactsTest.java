@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open faults whose fixes were undone, since they gave a customer her gift's recipient. */
+/** Faults whose first fixes were undone, since they gave a customer her gift's recipient. */
 class OpenSecondContactsTest {
     private static final long NOW = 1_767_225_600_000L;
     private static final String ADA = "login:ada";
@@ -27,9 +27,6 @@ class OpenSecondContactsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "the email's whole profile joins: journal/bugs/held-first-email.md")
     void aSecondPhoneIsHeldThoughHerFirstEmailBringsIt() {
         String second = "phone:+14155550102";
         tenant.apply(link(NOW, ADA, "phone:+14155550101"), link(NOW, EMAIL, second), link(NOW + 1, ADA, EMAIL));

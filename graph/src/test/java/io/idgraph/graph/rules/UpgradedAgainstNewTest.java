@@ -49,8 +49,12 @@ class UpgradedAgainstNewTest {
                 upgraded.home.giantLine().moveTo(2);
             }
             List<Event> past = past(random, edition == Edition.THIRD);
-            past.forEach(upgraded::apply);
-            past.forEach(fresh::apply);
+            for (Event event : past) {
+                if (!repeatsAHeldPair(event, fresh)) {
+                    upgraded.apply(event);
+                    fresh.apply(event);
+                }
+            }
             upgraded.home.changePolicy(PolicyChange.upgrade(START + past.size()));
             for (LocalTenant tenant : List.of(upgraded, fresh)) {
                 tenant.home.changePolicy(new PolicyChange(null, null, null, true, null, null).withEmails(true, null));
@@ -88,6 +92,13 @@ class UpgradedAgainstNewTest {
             }
         }
         return events;
+    }
+
+    /** Earlier editions forget when such a pair first came, and so rank rival claims differently. */
+    private static boolean repeatsAHeldPair(Event event, LocalTenant tenant) {
+        return event.op() == Op.LINK
+                && tenant.held(null, 1000).stream()
+                        .anyMatch(pair -> event.identifiers().containsAll(List.of(pair.a(), pair.b())));
     }
 
     private static Event later(Random random, int step) {

@@ -8,6 +8,7 @@ final class Claim {
     final Member first;
     final Member second;
     long mark;
+    long markWhenHeld;
 
     /** Null while it is linked, and before its first try. */
     @Nullable
@@ -37,6 +38,10 @@ final class Claim {
 
     List<Member> ends() {
         return List.of(first, second);
+    }
+
+    Member otherThan(Member end) {
+        return end.equals(first) ? second : first;
     }
 
     Pair shown() {

@@ -112,14 +112,9 @@ final class Claims {
         }
     }
 
-    void retry(Pair keys, Event retry) {
+    void retry(Pair keys) {
         Claim claim = find(keys);
         if (claim != null && claim.isHeld()) {
-            if (claim.reason == HoldReason.UNCONFIRMED
-                    && retry.saysItWas("new")
-                    && claim.ends().stream().allMatch(end -> end.profile.cuts().isEmpty())) {
-                claim.doubted &= holds.isDoubtful(claim, claim.first);
-            }
             attempt(claim, false);
         }
     }
@@ -174,9 +169,17 @@ final class Claims {
     }
 
     void hold(Claim claim, HoldReason reason) {
+        if (!claim.isHeld()) {
+            claim.markWhenHeld = claim.mark;
+        }
         claim.reason = reason;
-        claim.doubted |= reason == HoldReason.UNCONFIRMED
-                && claim.ends().stream().anyMatch(end -> end.profile.count("login") > 0);
+        for (Member end : claim.ends()) {
+            Member login = end.profile.oldestLogin;
+            if (reason == HoldReason.UNCONFIRMED && login != null) {
+                claim.doubted = true;
+                login.heldContacts.addAll(holds.contactsHeldFrom(end, claim));
+            }
+        }
         claim.deferred |= reason == HoldReason.BLOCKED;
         claim.provisional &= claim.intact;
         held.add(claim);

@@ -47,19 +47,8 @@ record Holds(Policy policy) {
 
     private @Nullable HoldReason objectionToASecond(Claim claim) {
         boolean isVouchedFor = claim.confirmed || claim.cut;
-        boolean bringsASecond = together(claim, "email") + together(claim, "phone") > 0;
-        boolean carriesASecond = claim.deferred && bringsASecond;
-        boolean givesAFirstEmail = claim.ends().stream().noneMatch(end -> end.is("phone"))
-                && claim.ends().stream().anyMatch(end -> end.profile.count("email") > 0)
-                && claim.ends().stream()
-                        .anyMatch(end -> end.profile.count("email") == 0 && end.profile.count("login") > 0);
-        boolean isExcused = givesAFirstEmail && !(claim.deferred && claim.second.isEmailOrPhone());
-        boolean outweighsDoubt = givesAFirstEmail
-                && claim.ends().stream()
-                        .noneMatch(end -> end.isEmailOrPhone()
-                                || (end.profile.count("email") == 0
-                                        && Objects.requireNonNull(end.profile.oldestLogin).match != null));
-        if (!isVouchedFor && ((claim.doubted && !outweighsDoubt) || (bringsASecond && !isExcused))) {
+        boolean carriesASecond = claim.deferred && bothHaveAContact(claim);
+        if (!isVouchedFor && (claim.doubted || bringsASecond(claim))) {
             return HoldReason.UNCONFIRMED;
         }
         boolean replacesACutEmail = claim.deferred
@@ -67,6 +56,33 @@ record Holds(Policy policy) {
                 && claim.first.claims.entrySet().stream()
                         .anyMatch(tie -> tie.getKey().is("email") && tie.getValue().cut);
         return (carriesASecond || replacesACutEmail) && !claim.second.isEmailOrPhone() ? HoldReason.SHARED : null;
+    }
+
+    /** The kinds of contact that the login of this end's profile has held, once the pair is held as unconfirmed. */
+    List<String> contactsHeldFrom(Member end, Claim claim) {
+        return Stream.of("email", "phone")
+                .filter(kind ->
+                        bringsASecond(claim) && claim.otherThan(end).profile.count(kind) > 0)
+                .filter(kind -> kind.equals("email") || end.profile.count(kind) > 0)
+                .toList();
+    }
+
+    private boolean bringsASecond(Claim claim) {
+        return bothHaveAContact(claim)
+                || claim.ends().stream().anyMatch(end -> passesAHeldContact(end.profile, claim.otherThan(end).profile));
+    }
+
+    private boolean bothHaveAContact(Claim claim) {
+        return together(claim, "email") + together(claim, "phone") > 0;
+    }
+
+    private static boolean passesAHeldContact(Profile own, Profile other) {
+        Member login = own.oldestLogin;
+        Member person = other.oldestLogin != null ? other.oldestLogin : other.oldestEmail;
+        return login != null
+                && login.heldContacts.stream()
+                        .filter(kind -> own.count(kind) == 0 && other.count(kind) > 0)
+                        .anyMatch(kind -> kind.equals("phone") || !Objects.equals(person, login.match));
     }
 
     /** For a pair between two profiles. */

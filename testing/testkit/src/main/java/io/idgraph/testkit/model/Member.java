@@ -2,9 +2,11 @@ package io.idgraph.testkit.model;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A stored identifier. */
@@ -26,6 +28,9 @@ final class Member {
 
     /** Its linked and held pairs, by their other ends. */
     final Map<Member, Claim> claims = LinkedHashMap.newLinkedHashMap(1);
+
+    /** For a login, the kinds of contact that were held apart from it as unconfirmed. */
+    final Set<String> heldContacts = HashSet.newHashSet(0);
 
     /** As answers spell it. */
     String name;

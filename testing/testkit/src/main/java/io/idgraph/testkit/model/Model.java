@@ -358,7 +358,7 @@ public final class Model {
             switch (event.op()) {
                 case LINK -> claims.link(pair, event, named.getFirst());
                 case RELEASE -> claims.release(pair, event.ts());
-                default -> claims.retry(pair, event);
+                default -> claims.retry(pair);
             }
         }
         profiles.settleIds(named);

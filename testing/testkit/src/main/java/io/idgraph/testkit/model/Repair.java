@@ -160,7 +160,7 @@ final class Repair {
                 .thenComparing(claim -> claim.level(policy))
                 .thenComparingInt(claim -> Identifiers.rank(claim.first.key))
                 .thenComparing(claim -> claim.doubted)
-                .thenComparingLong(claim -> claim.mark)
+                .thenComparingLong(claim -> claim.markWhenHeld)
                 .thenComparing(claim -> claim.shown().stronger(), Identifiers.BY_BYTES)
                 .thenComparing(claim -> claim.shown().weaker(), Identifiers.BY_BYTES);
     }
