@@ -173,6 +173,8 @@ class LeftoverReplicaTest {
         assertThat(cluster.stalls()).singleElement().extracting(Stall::cause).isEqualTo(Stall.Cause.LOST_DISKS);
 
         cluster.acceptLoss(List.of());
+        cluster.assertServesNothing("d", "e", "f"); // The later generation may be on c.
+        cluster.acceptLoss(List.of("c"));
 
         cluster.write(1);
         assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size()).isEqualTo(11);

@@ -26,11 +26,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Both ends of asking every node for its stalled groups. It needs no control group, which may be one of them. A group
- * that some node leads is not stalled, whatever a leftover replica of it believes.
+ * that some node leads or reopens needs nothing, whatever a leftover replica of it believes.
  */
 public final class StallSurvey {
     /** An order that lay longer than this in a paused node's socket has been given up, and must not act. */
@@ -100,9 +101,12 @@ public final class StallSurvey {
     }
 
     StallReport report() {
+        Set<Integer> reopening =
+                stalls.stream().filter(Stall::isReopening).map(Stall::group).collect(Collectors.toSet());
         return new StallReport(
                 Stream.concat(stalls.stream(), copies.ofShardsWithoutAny().stream())
                         .filter(stall -> !led.contains(stall.group()))
+                        .filter(stall -> stall.isReopening() || !reopening.contains(stall.group()))
                         .sorted(Comparator.comparingInt(Stall::group))
                         .toList(),
                 silent);

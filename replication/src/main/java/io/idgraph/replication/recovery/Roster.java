@@ -44,11 +44,14 @@ record Roster(NavigableMap<String, ReplicaState> states, Hint hint) {
                 .toList();
     }
 
-    /** Most of the hinted voters must answer too. Not all, since a hint that is one move behind may name a dead node. */
+    /**
+     * Most of the hinted voters must answer too. Not all, since a hint that is one move behind may name a dead node. But a
+     * later generation than any here may so far be on only one of them.
+     */
     List<String> absent() {
+        long hintedHere = hint.voters().stream().filter(states::containsKey).count();
         boolean needsHinted = !hasLeader()
-                && 2 * hint.voters().stream().filter(states::containsKey).count()
-                        <= hint.voters().size();
+                && (isSuperseded() || 2 * hintedHere <= hint.voters().size());
         return Stream.concat(members().stream(), needsHinted ? hint.voters().stream() : Stream.empty())
                 .distinct()
                 .filter(node -> !states.containsKey(node))

@@ -67,6 +67,16 @@ class RosterTest {
         assertThat(roster.coversPromisesOf("a")).isFalse();
     }
 
+    @Test
+    void aLeftoverDoesNotReopenPastTheSilentHeirOfALaterGeneration() {
+        ABC.voters().forEach(node -> states.put(node, follower(10, ABC, ABC)));
+        var restart = new Hint(1_000, 0, List.of("d", "b", "c"), List.of());
+        var survivors = new Survivors(new Roster(states, restart));
+
+        assertThat(survivors.canReopenWithout(List.of())).isFalse();
+        assertThat(survivors.canReopenWithout(List.of("d"))).isTrue();
+    }
+
     private static ReplicaState follower(long lastIndex, Membership newest, Membership committed) {
         return state(1, lastIndex, newest, committed, Trust.PROVEN, false);
     }

@@ -75,6 +75,11 @@ class SimulationTest {
         assertThat(Simulation.run(5_004_002, null).failure()).isNull();
     }
 
+    @Test
+    void aLossIsNotAcceptedPastTheHeirOfARestore() {
+        assertThat(Simulation.drill(9_600_360, null).failure()).isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void aSeedReplaysExactlyWithOrWithoutATrace(long seed) {
