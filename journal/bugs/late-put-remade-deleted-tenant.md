@@ -5,5 +5,5 @@
 - **Cause:** the gateway refreshed its directory, found the tenant gone, and created it.
 - **Fix:** it then answers 503, unless the call is under 250 ms old and its client still waits.
 - **Cost:** one more attempt for a slow call that makes a successor through a node which has missed the deletion.
-- **Still open:** a dated call that reaches its node only after the deletion, within its 7 seconds and on an open connection. Deletions have no date. Giving them one is untried.
-- **Tests:** `LatePolicyTest.oneThatWaitedBehindACutUndoesNoDeletion`. The next case there is expected to fail.
+- **Later:** [deletions got dates](late-deletion-passes-put.md).
+- **Tests:** `LatePolicyTest.oneThatWaitedBehindACutUndoesNoDeletion`.

@@ -35,6 +35,7 @@ import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.read.Publisher;
 import io.idgraph.cluster.recovery.Freeing;
+import io.idgraph.cluster.recovery.HomeEnds;
 import io.idgraph.cluster.recovery.Recoveries;
 import io.idgraph.cluster.recovery.SetAsideTenants;
 import io.idgraph.cluster.recovery.TenantFence;
@@ -197,7 +198,7 @@ public final class Node {
         control.reportProblems(purger::problems);
         new ShardPurges(shards, calls, homes).serve();
         new Freeing(homes, shards, purger::rewriteAllNodes).start();
-        control.fenceTenantsBy(new TenantFence(homes));
+        control.fenceTenantsBy(new TenantFence(groups, control.directory(), homes::deadline));
         var comparisons = new Comparisons(loop, calls, shards);
         comparisons.start();
         control.reportProblems(comparisons::problems);
@@ -207,6 +208,7 @@ public final class Node {
         var restores = new Restores(homes, archives, scratch, this::service, self.id());
         restores.start(calls, replicas);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), restores, questions, shards);
+        new HomeEnds(homes, shards, gateway.service()::deleteTenant).start(calls);
         new FileRewriter(platform, control.directory(), replicas, shards, scratch, cold)
                 .start(calls, gateway::forgetRefusals);
 

@@ -18,6 +18,7 @@ import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.recovery.HomeEnds;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.Outbox;
@@ -261,6 +262,9 @@ class CallFuzzTest {
                                 .varint(0)));
         add(Method.CONTROL_CHANGE, Ask.DECOMMISSION.request(0).string("nobody"));
         add(Method.KEEP_EXPORT, new ByteWriter().varint(1).i64(1));
+        add(
+                Method.END_HOME,
+                new HomeEnds.Order(spare.seed(), 1, true).writeTo(new Address(tenant.home(), spare.id()).request()));
         add(Method.STOP_HOME, new Address(tenant.home(), spare.id()).request().i64(spare.seed()));
         add(
                 Method.REPLAY_RECORDS,

@@ -133,6 +133,20 @@ class DeletionTest extends PurgeFixture {
     }
 
     @Test
+    void oneWhoseHomeIsMovingGoesToo() {
+        for (int lead = 0; lead < 40; lead++) {
+            TenantEntry tenant = fixture.tenant("shop" + lead, 1);
+            int to = tenant.home() % 4 + 1;
+            cluster.wish(tenant, to, List.of(to));
+            cluster.world.runFor(lead * (long) lead / 2);
+
+            assertThat(delete(tenant.name())).isEmpty();
+            assertThat(cluster.failureOf("n1", service -> service.describe(tenant)))
+                    .isNotNull();
+        }
+    }
+
+    @Test
     void noRestoreFromTheArchiveBringsItBackAndItsValuesLeaveThat() {
         archiveFor(Duration.ofMinutes(1));
         tenantWithAda(1);

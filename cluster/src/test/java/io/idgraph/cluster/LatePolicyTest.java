@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of policy never undoes one that was sent after it. */
 class LatePolicyTest {
@@ -72,7 +71,6 @@ class LatePolicyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a deletion has no date", withExceptions = AssertionError.class)
     void norDoesOneThatReachesItsNodeAfterTheDeletion() {
         cluster.world.runFor(2_000);
         PolicyChange early = sentNow(5, 0);
@@ -80,6 +78,51 @@ class LatePolicyTest {
         cluster.call("n0", service -> service.deleteTenant("shop"));
         cluster.world.runFor(500);
         assertThat(put("n1", early)).isEqualTo(Failure.UNAVAILABLE);
+    }
+
+    @Test
+    void butASlowOneThatWasSentAfterItMakesASuccessor() {
+        cluster.world.runFor(2_000);
+        cluster.call("n0", service -> service.deleteTenant("shop"));
+        PolicyChange slow = sentNow(5, 0);
+        cluster.world.runFor(1_000);
+
+        assertThat(put("n1", slow)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateDeletionPassesNoChangeOfPolicy(boolean makesSuccessor) {
+        cluster.world.runFor(3_000);
+        if (makesSuccessor) {
+            cluster.call("n0", service -> service.deleteTenant("shop"));
+        }
+        assertThat(put("n0", sentNow(1, 0))).isNull();
+        cluster.world.runFor(1_000);
+
+        assertThat(deleteSentAgo(2_000)).isEqualTo(Failure.UNAVAILABLE);
+        cluster.world.runFor(10_000);
+        assertThat(cluster.call("n0", service -> service.tenant("shop").thenCompose(service::describe))
+                        .policy()
+                        .purgeAfterHours())
+                .isEqualTo(1);
+
+        assertThat(deleteSentAgo(2_000)).isNull();
+    }
+
+    private Failure deleteSentAgo(long millis) {
+        TimeLimit call = new TimeLimit() {
+            @Override
+            public long millisLeft() {
+                return 7_000 - millis;
+            }
+
+            @Override
+            public long ageMillis() {
+                return millis;
+            }
+        };
+        return cluster.failureOf("n1", service -> service.within(call).deleteTenant("shop"));
     }
 
     private PolicyChange sentNow(int hours, long aheadMillis) {

@@ -3,15 +3,18 @@ package io.idgraph.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
 import io.idgraph.simulated.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name goes to another tenant only once nothing can serve or open the deleted one. */
 class RemadeTenantTest {
@@ -31,10 +33,9 @@ class RemadeTenantTest {
     private TestCluster cluster;
     private RestoreFixture fixture;
 
-    @ParameterizedTest
-    @ValueSource(ints = {Levels.FIRST, Levels.SECOND})
-    void theNameWaitsWhileTheOldHomeServesBehindACut(int level) {
-        start(1, level);
+    @Test
+    void theNameWaitsWhileTheOldHomeServesBehindACut() {
+        start(1, Levels.FIRST);
         String name = tenantWithFarHome().name();
         deleteBehindCut(name);
 
@@ -50,7 +51,6 @@ class RemadeTenantTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the far side cannot tell this from the case above", withExceptions = AssertionError.class)
     void withoutADeletionTheFarSideConfirmsAPolicyThatCouldHaveCreatedTheTenant() {
         start(1, Levels.SECOND);
         String name = tenantWithFarHome().name();
@@ -63,23 +63,61 @@ class RemadeTenantTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a deletion does not wait for the tenant's home", withExceptions = AssertionError.class)
     void theFarSideServesNoDeletedTenant() {
         start(1, Levels.SECOND);
         TenantEntry tenant = tenantWithFarHome();
-        deleteBehindCut(tenant.name());
+        cutOffFarSide(tenant.name());
 
+        assertThat(cluster.failureOf("n0", service -> service.deleteTenant(tenant)))
+                .isEqualTo(Failure.UNAVAILABLE);
+        cluster.call("n3", service -> service.write(tenant, "", LINK));
+        cluster.world.network().heal();
+        cluster.world.runFor(20_000);
+
+        assertThat(fixture.export(fixture.find(tenant.name()))).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIfTheCutComesJustAfterItsHomeHasStopped(boolean gatewayDies) {
+        start(1, Levels.SECOND);
+        TenantEntry tenant = tenantWithFarHome();
+        boolean[] hasStopped = {false};
+        cluster.world.network().setFilter(sent -> {
+            boolean isCommit = new SentCall(sent).isRequestFor(Method.CONTROL_CHANGE);
+            hasStopped[0] |= isCommit;
+            return !isCommit;
+        });
+        Futures.detach(cluster.service("n4").deleteTenant(tenant));
+        assertThat(cluster.world.runUntil(() -> hasStopped[0], 5_000)).isTrue();
+
+        cluster.world.network().isolate(FAR);
         assertThat(cluster.failureOf("n3", service -> service.write(tenant, "", LINK)))
                 .isNotNull();
+        assertThat(cluster.failureOf("n3", service -> service.putTenant(tenant.name(), PolicyChange.NONE)))
+                .isNotNull();
+        if (gatewayDies) {
+            cluster.world.machine("n4").kill();
+        }
+        cluster.world.network().setFilter(_ -> true);
+        cluster.world.network().heal();
+
+        assertThat(cluster.world.runUntil(
+                        () -> cluster.administration("n3").cachedTenant(tenant.name()) == null, 20_000))
+                .isTrue();
     }
 
     @Test
-    void soDoesARestoreUnderThatName() {
+    void aRestoreWaitsForTheNameToo() {
         start(1, Levels.SECOND);
-        String name = tenantWithFarHome().name();
+        TenantEntry old = tenantWithFarHome();
+        String name = old.name();
         fixture.tenant("source", 1);
         fixture.archive();
-        deleteBehindCut(name);
+        cutOffFarSide(name);
+        // As when a restore takes a deletion over from an archive.
+        cluster.wish(new Change.TenantDeleted(new Deletion(old.id(), name, old.lineage(), 1)));
+        cluster.world.runFor(2_000);
 
         RestoreRequest request = RestoreFixture.one("source", name, 0);
         assertThat(fixture.failureOf(request)).contains("deleted tenant");
@@ -204,10 +242,14 @@ class RemadeTenantTest {
                 .orElseThrow();
     }
 
-    private void deleteBehindCut(String name) {
+    private void cutOffFarSide(String name) {
         cluster.call("n3", service -> service.tenant(name));
         cluster.world.network().isolate(FAR);
         cluster.world.runFor(4_000);
+    }
+
+    private void deleteBehindCut(String name) {
+        cutOffFarSide(name);
         List<String> unconfirmed = cluster.call("n0", service -> service.deleteTenant(name));
         assertThat(unconfirmed).isEqualTo(FAR);
     }

@@ -87,12 +87,13 @@ public enum Method {
     PURGE_NODE,
     HOLD_ROOM,
     TAKE_OVER_RESTORES,
-    NOTE_DEBT;
+    NOTE_DEBT,
+    END_HOME;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {
         return switch (this) {
-            case WRITE_EVENTS, CHANGE_POLICY, CONTROL_CHANGE, RELAY -> true;
+            case WRITE_EVENTS, CHANGE_POLICY, END_HOME, CONTROL_CHANGE, RELAY -> true;
             default -> false;
         };
     }

@@ -63,6 +63,15 @@ final class Descriptions {
         return describe(tenant, IdentityService.LATEST, deadline);
     }
 
+    /** 0 before the first change of policy has created the home. */
+    CompletableFuture<Long> position(TenantEntry tenant, long deadline) {
+        return latest(tenant, deadline)
+                .thenApply(TenantInfo::position)
+                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT
+                        ? CompletableFuture.completedFuture(0L)
+                        : CompletableFuture.failedFuture(thrown));
+    }
+
     /** Any thread. */
     @Nullable
     String fixedSpelling(TenantEntry tenant) {

@@ -189,7 +189,7 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<List<String>> deleteTenant(TenantEntry tenant) {
-            return policies.apply(limit).delete(tenant, deadline());
+            return new TenantDeleter(loop, directory, groups, router, descriptions, limit, deadline()).delete(tenant);
         }
 
         @Override

@@ -6,7 +6,6 @@ import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.shard.Commands.SetPolicy;
 import io.idgraph.cluster.state.Leap;
-import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
@@ -29,7 +28,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and deletes tenants, and changes their policies. A change names the position that the gateway last saw, and the home
+ * Creates tenants, and changes their policies. A change names the position that the gateway last saw, and the home
  * refuses it if another has come since. Only a gateway that is still waiting then sends it again. The home also
  * refuses one that was sent before the last that it took.
  */
@@ -42,17 +41,20 @@ record PolicyWriter(
         TimeLimit call) {
 
     private static final long SPREAD_WAIT_MILLIS = 3_000;
-    private static final long POSITION_WAIT_MILLIS = 2_000;
     private static final long SPREAD_POLL_MILLIS = 25;
     private static final long CONTROL_WAIT_MILLIS = 3_000;
 
     /** What a count leaves of its call, for the change that follows it. */
     private static final long SAVING_MILLIS = 3_000;
 
-    /** Its caller may mean to make a successor, so it must not succeed on a tenant whose deletion this node has missed. */
+    /**
+     * Its caller may mean to make a successor, so it must not succeed on a tenant whose deletion this node has missed.
+     * From the second level, that tenant's home refuses it.
+     */
     CompletableFuture<TenantInfo> put(String name, PolicyChange change, long deadline) {
         var isCurrent = new CompletableFuture<Boolean>();
-        return put(name, () -> findOrCreate(name, change, isCurrent, deadline), change, deadline)
+        return refuseIfSentBeforeDeletion(name, change, deadline)
+                .thenCompose(_ -> put(name, () -> findOrCreate(name, change, isCurrent, deadline), change, deadline))
                 .thenCompose(
                         info -> isCurrent.thenCompose(
                                 current -> current
@@ -72,12 +74,30 @@ record PolicyWriter(
         }
         return directory
                 .refresh(Math.min(deadline, loop.millis() + CONTROL_WAIT_MILLIS))
-                .handle((_, thrown) -> isCurrent.complete(thrown == null))
+                .handle((_, thrown) -> isCurrent.complete(thrown == null || directory.level() >= Levels.SECOND))
                 .thenCompose(_ -> directory.cachedTenant(found.resultNow().id()) != null || isFresh(change)
                         ? directory.ensureTenant(name, deadline)
-                        : ServiceException.failed(
-                                Failure.UNAVAILABLE,
-                                "the tenant " + name + " was deleted while this call may have been waiting"));
+                        : deletedMeanwhile(name));
+    }
+
+    private static <T> CompletableFuture<T> deletedMeanwhile(String name) {
+        return ServiceException.failed(
+                Failure.UNAVAILABLE, "the tenant " + name + " was deleted while this call may have been waiting");
+    }
+
+    private CompletableFuture<Void> refuseIfSentBeforeDeletion(String name, PolicyChange change, long deadline) {
+        if (datingOf(change) != SetPolicy.Dating.LATE) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long sentAt = Objects.requireNonNull(change.origin()).receivedAt();
+        return directory.tenant(name, deadline).thenAccept(_ -> {}).exceptionallyCompose(thrown -> {
+            if (ServiceException.of(thrown).failure() != Failure.UNKNOWN_TENANT) {
+                return CompletableFuture.failedFuture(thrown);
+            }
+            return directory.deletions().hasOvertaken(name, sentAt)
+                    ? deletedMeanwhile(name)
+                    : CompletableFuture.completedFuture(null);
+        });
     }
 
     CompletableFuture<TenantInfo> change(TenantEntry tenant, PolicyChange change, long deadline) {
@@ -101,25 +121,6 @@ record PolicyWriter(
                         .widen(saved, partitions, deadline)
                         .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline))
                         .exceptionallyCompose(thrown -> failAfterSaving(saved, thrown)));
-    }
-
-    /** A tenant that is set aside or stalled cannot tell its position, and is deleted all the same. */
-    CompletableFuture<List<String>> delete(TenantEntry meant, long deadline) {
-        String name = meant.name();
-        return directory
-                .refresh(deadline)
-                .thenCompose(_ -> directory.tenant(name, deadline))
-                .thenApply(tenant -> tenant.requireSameAs(meant))
-                .thenCompose(tenant -> position(tenant, Math.min(deadline, loop.millis() + POSITION_WAIT_MILLIS))
-                        .thenApply(Leap::eraOf)
-                        .exceptionally(Futures.fallingBackTo(
-                                () -> Leap.eraBeyondRestores(directory.lossSeconds(), directory.roughMillis())))
-                        .thenCompose(era -> directory
-                                .deletions()
-                                .commit(
-                                        List.of(new Deletion(
-                                                tenant.id(), name, tenant.lineage(), Math.toIntExact(era + 1))),
-                                        deadline)));
     }
 
     CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types, long deadline) {
@@ -164,7 +165,8 @@ record PolicyWriter(
     }
 
     private CompletableFuture<Void> save(TenantEntry tenant, RequestId id, PolicyChange change, long deadline) {
-        return position(tenant, deadline)
+        return describer
+                .position(tenant, deadline)
                 .thenCompose(seen -> router.toLeader(
                         tenant,
                         Method.CHANGE_POLICY,
@@ -200,16 +202,6 @@ record PolicyWriter(
     private @Nullable Leap leapOfNewTenant(String name) {
         int era = Math.max(directory.lossSeconds(), directory.deletions().eraOf(name));
         return era > 0 ? Leap.ofNewTenant(era, directory.roughMillis()) : null;
-    }
-
-    /** 0 before the first change of policy has created the home. */
-    private CompletableFuture<Long> position(TenantEntry tenant, long deadline) {
-        return describer
-                .latest(tenant, deadline)
-                .thenApply(TenantInfo::position)
-                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT
-                        ? CompletableFuture.completedFuture(0L)
-                        : CompletableFuture.failedFuture(thrown));
     }
 
     /** A small tenant spreads in moments, and its answer should show that. A large one carries on afterwards. */

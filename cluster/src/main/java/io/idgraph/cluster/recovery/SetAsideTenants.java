@@ -17,7 +17,10 @@ public record SetAsideTenants(LeaderContext context, Shards shards) {
             for (TenantReplica tenant : shard.tenantsSetAside()) {
                 TenantEntry entry =
                         context.directory().cachedTenant(tenant.ref().id());
-                if (entry != null && !entry.isStandIn() && (!tenant.isDropped() || needs(entry, shard.id()))) {
+                if (entry != null
+                        && !entry.isStandIn()
+                        && !HomeEnds.hasEnded(tenant)
+                        && (!tenant.isDropped() || needs(entry, shard.id()))) {
                     problems.add(new Problem(
                             "tenant_set_aside",
                             "tenant %s is set aside on shard %d, since %s. Run: idgraph tenant recover %s"

@@ -75,10 +75,14 @@ public final class Receipts {
 
     /** Throws if the change is late, and the last one was sent after it. */
     public void datePolicy(long sentAt, boolean isLate) {
-        if (isLate && CallOrder.isOvertaken(sentAt, policySentAt)) {
+        if (isLate && hasPolicySentAfter(sentAt)) {
             throw new ServiceException(Failure.UNAVAILABLE, "a change of policy that was sent later has come first");
         }
         policySentAt = sentAt;
+    }
+
+    public boolean hasPolicySentAfter(long sentAt) {
+        return CallOrder.isOvertaken(sentAt, policySentAt);
     }
 
     public void policyChangedAt(long position) {

@@ -21,4 +21,10 @@ public interface Deletions {
 
     /** Ends the tenants and revokes their keys. It may be repeated. Gives the nodes that have not confirmed it. */
     CompletableFuture<List<String>> commit(List<Deletion> deletions, long deadline);
+
+    /** The same for a client's call, whose date is kept for a while from the second level. */
+    CompletableFuture<List<String>> commit(Deletion deletion, long sentAt, long deadline);
+
+    /** Whether the name is free because of a deletion that was sent later than this. */
+    boolean hasOvertaken(String name, long sentAt);
 }

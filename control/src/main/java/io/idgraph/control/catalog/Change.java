@@ -153,6 +153,10 @@ public sealed interface Change {
     /** The first of these gives its ID to a cluster from before there were IDs, if it had no tenant to derive one from. */
     record Marked(long mark) implements Change {}
 
+    default Change withoutDate() {
+        return this instanceof Dated dated ? dated.change() : this;
+    }
+
     /** False for the changes that come by the thousand, and call for no look at the other tenants. */
     default boolean mayAffectLayout() {
         return !(this instanceof KeyCreated

@@ -6,12 +6,16 @@ import io.idgraph.wire.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** When the last changes of quotas and of the backup setting were sent, so that no earlier one undoes them. */
+/** When the last deletions and changes of quotas and backups were sent, so that no earlier call undoes them. */
 public final class SettingDates {
-    /** The other subjects are tenants' IDs. */
+    /** A quota's subject is its tenant's ID. */
     public static final int BACKUP = -1;
 
     private final SequencedMap<Integer, Long> bySubject = new LinkedHashMap<>();
+
+    public static int deletionOf(int tenant) {
+        return BACKUP - 1 - tenant;
+    }
 
     public long of(int subject) {
         return bySubject.getOrDefault(subject, 0L);

@@ -221,7 +221,7 @@ public final class LeaderRequests {
         List<Change> missed = catalog.changesAfter(sinceVersion);
         return missed == null
                 || missed.stream()
-                        .anyMatch(change -> change instanceof Change.TenantDeleted(var deletion)
+                        .anyMatch(change -> change.withoutDate() instanceof Change.TenantDeleted(var deletion)
                                 && deletion.name().equals(name));
     }
 

@@ -2,12 +2,15 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
+import io.idgraph.control.catalog.SettingDates;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.CallOrder;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.Collection;
@@ -58,9 +61,30 @@ record LocalDeletions(Loop loop, CatalogCopy copy, ControlLink link) implements 
 
     @Override
     public CompletableFuture<List<String>> commit(List<Deletion> deletions, long deadline) {
-        return link.commit(
-                        deadline,
-                        deletions.stream().map(Change.TenantDeleted::new).toArray(Change[]::new))
+        return commitAndSpread(
+                deadline, deletions.stream().map(Change.TenantDeleted::new).toArray(Change[]::new));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> commit(Deletion deletion, long sentAt, long deadline) {
+        Change change = new Change.TenantDeleted(deletion);
+        return commitAndSpread(
+                deadline,
+                copy.catalog().level() < Levels.SECOND
+                        ? change
+                        : new Change.Dated(SettingDates.deletionOf(deletion.tenant()), sentAt, change));
+    }
+
+    @Override
+    public boolean hasOvertaken(String name, long sentAt) {
+        var former = new DeletionChanges(copy.catalog()).formerHolderOf(name);
+        return former != null
+                && CallOrder.isOvertaken(
+                        sentAt, copy.catalog().settingDates().of(SettingDates.deletionOf(former.tenant())));
+    }
+
+    private CompletableFuture<List<String>> commitAndSpread(long deadline, Change... changes) {
+        return link.commit(deadline, changes)
                 .thenCompose(_ -> link.spread(
                         Stream.concat(link.members().stream(), copy.catalog().unconfirmedLeavers().stream())
                                 .toList(),
