@@ -54,6 +54,12 @@ export function send(url: string, key: string | null, { method, body, headers }:
   return new Promise((resolve) => awaited.set(order.number, resolve));
 }
 
+/** Waits for the end of each call that has begun by now. */
+export async function awaitCallsUnderWay(): Promise<void> {
+  const numbers = [...awaited.keys()];
+  await eventually("calls to end", async () => !numbers.some((number) => awaited.has(number)));
+}
+
 export function mayRetry(reply: Reply): boolean {
   return [0, 429, 503].includes(reply.status);
 }

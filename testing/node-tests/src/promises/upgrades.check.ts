@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { eventually, send } from "./http.js";
+import { awaitCallsUnderWay, eventually, send } from "./http.js";
 import { Nodes, PROJECT, succeeded } from "./nodes/nodes.js";
 import { below } from "./random.js";
 import { crowd, villages } from "./record/traffic.js";
@@ -50,6 +50,8 @@ test("five nodes are upgraded again and again, and fail as each upgrade is final
         await start(node);
       });
     }
+    // Or the next fault would fail calls that had to be served.
+    await awaitCallsUnderWay();
   };
   const finalize = (node: number) =>
     send(`${nodes.url(node)}/v1/cluster/upgrade/finalize`, nodes.key, { method: "POST" });
