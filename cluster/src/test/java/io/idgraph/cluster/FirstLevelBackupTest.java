@@ -1,7 +1,6 @@
 package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
@@ -9,12 +8,15 @@ import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.graph.event.Op;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cold backup from before an upgrade was finalized is restored beside an archive from after that. */
 class FirstLevelBackupTest {
@@ -26,17 +28,24 @@ class FirstLevelBackupTest {
     private final RestoreFixture archive = new RestoreFixture(cluster);
     private final TenantEntry shop = archive.tenant("shop", 1);
 
-    FirstLevelBackupTest() {
-        var disks = new LossFixture(cluster) {};
+    private final LossFixture disks = new LossFixture(cluster) {};
+
+    private void goBack(boolean isSnapshotTaken) {
+        disks.write(shop, "login:ada");
         archive.archive();
         cluster.world.runFor(10_000);
         List<Drive.Image> backup = disks.backUp();
+        disks.write(shop, "login:bob");
         release.set(Levels.OF_THIS_RELEASE);
         cluster.nodeMachines().forEach(Machine::kill);
         cluster.startStopped();
         finalizeUpgrade();
         cluster.wish(new Change.QuotaSet(shop.id(), QUOTA));
         disks.write(shop, "login:eve");
+        cluster.write("n1", shop, TestCluster.operator(Op.ERASE, "e", 5, "login:ada"));
+        if (isSnapshotTaken) {
+            archive.snapshotAll();
+        }
         cluster.world.runFor(10_000);
         disks.restore(backup);
         disks.awaitCensus();
@@ -44,23 +53,33 @@ class FirstLevelBackupTest {
 
     @Test
     void itGetsTheLaterQuota() {
+        goBack(false);
+
         assertThat(archive.find("shop").quota()).isEqualTo(QUOTA);
     }
 
     @Test
     void noRecordsAreFreedBeforeTheArchiveCanBeLoaded() {
+        goBack(false);
         var freeingFirst = new RecoveryRequest(false, false, true, null);
+
         assertThatThrownBy(() -> cluster.recover(shop, freeingFirst)).hasMessageContaining("finalize");
         finalizeUpgrade();
 
         assertThat(cluster.recover(shop, freeingFirst).keptAs()).isNull();
     }
 
-    @Test
-    @ExpectedToFail(value = "level 1 loads no tenant of the fifth edition", withExceptions = AssertionError.class)
-    void itsTenantsCanServeAtTheFirstLevelSoThatTheOlderReleaseCanReturn() {
-        assertThatCode(() -> cluster.recover(shop, new RecoveryRequest(false, true, false, null)))
-                .doesNotThrowAnyException();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsTenantsCanServeAtTheFirstLevelSoThatTheOlderReleaseCanReturn(boolean isSnapshotTaken) {
+        goBack(isSnapshotTaken);
+
+        assertThatThrownBy(() -> cluster.recover(shop, RecoveryRequest.EXACT)).hasMessageContaining("finalize");
+        cluster.recover(shop, RecoveryRequest.WITH_LOSS);
+
+        assertThat(Stream.of("login:ada", "login:bob", "login:eve")
+                        .filter(person -> disks.idOf(archive.find("shop"), person) != null))
+                .containsExactly("login:bob");
     }
 
     private void finalizeUpgrade() {

@@ -92,6 +92,15 @@ public final class ArchivedRun implements LogSource {
         return new ArchivedRun(start, legs, highest, flaw == null ? damage : flaw + "; " + damage);
     }
 
+    /** The part before an entry that cannot be replayed. */
+    public ArchivedRun endedAt(long position, String reason) {
+        List<Leg> kept = new ArrayList<>(legs.subList(0, firstLegPast(position)));
+        if (position > (kept.isEmpty() ? start : kept.getLast().through())) {
+            kept.add(new Leg(legs.get(kept.size()).piece(), position));
+        }
+        return new ArchivedRun(start, kept, highest, flaw).endedBy(reason);
+    }
+
     private int firstLegPast(long position) {
         return (int) legs.stream().takeWhile(leg -> leg.through() <= position).count();
     }

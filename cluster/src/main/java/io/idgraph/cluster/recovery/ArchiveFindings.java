@@ -9,7 +9,6 @@ import io.idgraph.cluster.restore.Base;
 import io.idgraph.cluster.restore.OutlivedForks;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.platform.Loop;
@@ -30,16 +29,14 @@ import org.jspecify.annotations.Nullable;
  * @param damage that of a newer snapshot, or null
  * @param isLast whether nothing shows that the tenant went on after the folder of the best
  * @param source the tenant that it was restored from, if it has no snapshot of its own. Nothing says where they parted
- * @param level the highest that it was archived at
  */
 record ArchiveFindings(
         @Nullable ArchivedTenant best,
         long highest,
         @Nullable String damage,
         boolean isLast,
-        @Nullable ArchivedTenant source,
-        int level) {
-    static final ArchiveFindings NONE = new ArchiveFindings(null, 0, null, false, null, Levels.FIRST);
+        @Nullable ArchivedTenant source) {
+    static final ArchiveFindings NONE = new ArchiveFindings(null, 0, null, false, null);
 
     static CompletableFuture<ArchiveFindings> gather(
             LeaderContext context, Patience patience, Archives archives, ScratchFile scratch, TenantEntry tenant) {
@@ -51,7 +48,13 @@ record ArchiveFindings(
                         .thenCompose(folders -> verdict == null || verdict.doubt() == null
                                 ? CompletableFuture.completedFuture(folders)
                                 : takeRemovals(context, folders, tenant).thenApply(_ -> folders)))
-                .thenCompose(folders -> new Search(context.loop(), patience, scratch, folders, tenant)
+                .thenCompose(folders -> new Search(
+                                context.loop(),
+                                patience,
+                                scratch,
+                                folders,
+                                tenant,
+                                context.directory().level())
                         .run(verdict != null && (verdict.isForked() || verdict.doubt() != null)));
     }
 
@@ -76,17 +79,16 @@ record ArchiveFindings(
         Stream.of(best, source).filter(Objects::nonNull).forEach(ArchivedTenant::close);
     }
 
-    private record Search(Loop loop, Patience patience, ScratchFile scratch, OwnFolders folders, TenantEntry tenant) {
+    private record Search(
+            Loop loop, Patience patience, ScratchFile scratch, OwnFolders folders, TenantEntry tenant, int level) {
         CompletableFuture<ArchiveFindings> run(boolean hasGoneBack) {
             List<Registers.Source> sources = folders.sourcesOf(tenant, hasGoneBack);
-            // A register of the first level has no seeds.
-            int level = sources.stream().anyMatch(source -> source.seed() != null) ? Levels.SECOND : Levels.FIRST;
             return among(sources).thenCompose(found -> {
                 String damage = found.damage().stream().findFirst().orElse(null);
                 Base base = found.snapshot() != null ? Base.of(found.snapshot()) : birthAmong(found);
                 if (base == null) {
                     return source().thenApply(source ->
-                            new ArchiveFindings(null, found.furthest(), damage, false, source.orElse(null), level));
+                            new ArchiveFindings(null, found.furthest(), damage, false, source.orElse(null)));
                 }
                 // A tenant that is set aside gets no snapshot in the folder that is being written.
                 boolean isLast = folders.doubtAfter(base.cluster()).isEmpty()
@@ -94,7 +96,7 @@ record ArchiveFindings(
                                 .allMatch(later -> later.equals(base.folder())
                                         || (folders.isWriting() && later.cluster() == folders.own()));
                 return forkBefore(base)
-                        .thenCompose(doubt -> ArchivedTenant.withLog(loop, scratch, folders.archive(), base)
+                        .thenCompose(doubt -> ArchivedTenant.withLog(loop, scratch, folders.archive(), base, level)
                                 .thenApply(
                                         loaded -> doubt.map(loaded::doubtedFor).orElse(loaded)))
                         .thenApply(best -> {
@@ -107,8 +109,7 @@ record ArchiveFindings(
                                     Math.max(found.furthest(), best.run().highest()),
                                     damage,
                                     isLast,
-                                    null,
-                                    level);
+                                    null);
                         });
             });
         }
@@ -138,16 +139,16 @@ record ArchiveFindings(
             return among(folders.forebearsOf(tenant))
                     .thenCompose(found -> found.snapshot() == null
                             ? CompletableFuture.completedFuture(Optional.empty())
-                            : ArchivedTenant.withLog(loop, scratch, folders.archive(), Base.of(found.snapshot()))
+                            : ArchivedTenant.withLog(loop, scratch, folders.archive(), Base.of(found.snapshot()), level)
                                     .thenApply(Optional::of));
         }
 
         private CompletableFuture<SnapshotSearch.Found> among(List<Registers.Source> sources) {
-            return SnapshotSearch.among(
+            return SnapshotSearch.loadableAmong(
                     folders.archive(),
                     patience,
                     sources.stream().map(Registers.Source::folder).toList(),
-                    Long.MAX_VALUE);
+                    level);
         }
     }
 }

@@ -1,22 +1,37 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.ArchivedRun;
+import io.idgraph.cluster.replay.LaterLog;
 import io.idgraph.cluster.restore.Base;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.platform.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A tenant's sound snapshot in its cluster's archive, or else its birth, and the archived log that follows it. Close it after use. */
 record ArchivedTenant(Archive archive, Base base, ArchivedLog log, ArchivedRun run) {
-    static CompletableFuture<ArchivedTenant> withLog(Loop loop, ScratchFile scratch, Archive archive, Base base) {
+    /** The log ends where a cluster of this level can follow it no further. */
+    static CompletableFuture<ArchivedTenant> withLog(
+            Loop loop, ScratchFile scratch, Archive archive, Base base, int level) {
         return ArchivedLog.load(loop, scratch, archive, base.cluster(), List.of(base.start()))
-                .thenCompose(log ->
-                        log.runOf(base.lineage().id()).thenApply(run -> new ArchivedTenant(archive, base, log, run)));
+                .thenCompose(log -> log.runOf(base.lineage().id())
+                        .thenCompose(run -> within(Editions.at(level), loop, base, run))
+                        .thenApply(run -> new ArchivedTenant(archive, base, log, run)));
+    }
+
+    private static CompletableFuture<ArchivedRun> within(Edition edition, Loop loop, Base base, ArchivedRun run) {
+        return edition == Edition.CURRENT
+                ? CompletableFuture.completedFuture(run)
+                : new LaterLog(loop, run, base.position())
+                        .endOf(edition)
+                        .thenApply(end -> end.map(position -> run.endedAt(position, Editions.REST_IS_LATER))
+                                .orElse(run));
     }
 
     /** Whether the archived history goes through the end of the home's log. Before the snapshot only a leap can tell otherwise. */

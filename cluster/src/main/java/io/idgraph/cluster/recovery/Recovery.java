@@ -208,7 +208,7 @@ final class Recovery {
                     "the old records can be freed first only if the archive has all of the tenant, up to position "
                             + plan.furthest() + plan.remarks());
         }
-        Editions.requireAt(context.directory().level(), Editions.at(archived().level()));
+
         return new Prefix.OfArchive(archived, null);
     }
 

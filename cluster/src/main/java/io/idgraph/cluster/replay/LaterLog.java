@@ -6,10 +6,12 @@ import io.idgraph.cluster.history.LogSource;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -17,6 +19,24 @@ import java.util.function.Function;
 public record LaterLog(Loop loop, LogSource log, long after) {
     /** Hands over its policies, erasures and expiries in their order, a page at a time. */
     public CompletableFuture<Void> forEach(Function<List<LogEntry>, CompletableFuture<?>> taker) {
+        return forEachPage(page -> taker.apply(entriesOf(page)));
+    }
+
+    /** The position after which it first goes over to a later edition, if it does. */
+    public CompletableFuture<Optional<Long>> endOf(Edition edition) {
+        List<Long> ends = new ArrayList<>();
+        return forEachPage(page -> {
+                    page.stream()
+                            .filter(record -> LogEntry.eventsOf(record) == null
+                                    && LogEntry.decode(record).getFirst() instanceof LogEntry.OfPolicy entry
+                                    && !edition.isAtLeast(entry.policy().edition()))
+                            .forEach(record -> ends.add(record.follows()));
+                    return CompletableFuture.completedFuture(null);
+                })
+                .thenApply(_ -> ends.stream().findFirst());
+    }
+
+    private CompletableFuture<Void> forEachPage(Function<List<HistoryRecord>, CompletableFuture<?>> taker) {
         var done = new CompletableFuture<Void>();
         goOn(after, taker, done);
         return done;
@@ -24,9 +44,9 @@ public record LaterLog(Loop loop, LogSource log, long after) {
 
     /** Its steps are not composed, since a long log would keep a future for each. */
     private void goOn(
-            long position, Function<List<LogEntry>, CompletableFuture<?>> taker, CompletableFuture<Void> done) {
-        CompletableFuture<List<HistoryRecord>> taken = log.after(position)
-                .thenCompose(page -> taker.apply(entriesOf(page)).thenApply(_ -> page));
+            long position, Function<List<HistoryRecord>, CompletableFuture<?>> taker, CompletableFuture<Void> done) {
+        CompletableFuture<List<HistoryRecord>> taken =
+                log.after(position).thenCompose(page -> taker.apply(page).thenApply(_ -> page));
         Futures.whenDone(taken, loop, (page, failure) -> {
             if (failure != null) {
                 done.completeExceptionally(failure);

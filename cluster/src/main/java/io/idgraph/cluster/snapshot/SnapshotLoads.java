@@ -99,9 +99,13 @@ public final class SnapshotLoads {
     private void requireKnownRules(Shard shard, ByteReader firstObject) {
         int level = shards.settledLevelOf(shard);
         if (Editions.at(level) != Edition.CURRENT) {
-            firstObject.bool();
-            Editions.requireAt(level, Home.editionOf(firstObject.blob()));
+            Editions.requireAt(level, editionIn(firstObject));
         }
+    }
+
+    static Edition editionIn(ByteReader firstObjectOfHome) {
+        firstObjectOfHome.bool();
+        return Home.editionOf(firstObjectOfHome.blob());
     }
 
     /** Replies with the index of the next chunk. */

@@ -2,10 +2,13 @@ package io.idgraph.cluster.snapshot;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.archive.TenantFolder;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,7 @@ public final class SnapshotSearch {
     private final List<TenantFolder> folders;
     private final List<SavedSnapshot> newestFirst = new ArrayList<>();
     private final List<String> damage = new ArrayList<>();
+    private Edition latest = Edition.CURRENT;
     private @Nullable SnapshotManifest chosen;
 
     private SnapshotSearch(Archive archive, Patience patience, List<TenantFolder> folders) {
@@ -48,6 +52,14 @@ public final class SnapshotSearch {
             Archive archive, Patience patience, List<TenantFolder> folders, long atMost) {
         var search = new SnapshotSearch(archive, patience, folders);
         return search.list(atMost).thenCompose(candidates -> search.choose(candidates, true));
+    }
+
+    /** The same, and past those that a cluster of this level cannot load. */
+    public static CompletableFuture<Found> loadableAmong(
+            Archive archive, Patience patience, List<TenantFolder> folders, int level) {
+        var search = new SnapshotSearch(archive, patience, folders);
+        search.latest = Editions.at(level);
+        return search.list(Long.MAX_VALUE).thenCompose(candidates -> search.choose(candidates, true));
     }
 
     /** Passes over a damaged one only for another at its position, as an idle tenant has. Without such, no part is read. */
@@ -99,11 +111,28 @@ public final class SnapshotSearch {
 
     private CompletableFuture<Void> attempt(SavedSnapshot saved, boolean readsParts) {
         return Archive.flawIn(patience.with(() -> SnapshotManifest.fetch(archive, saved))
-                        .thenCompose(manifest -> Sweep.over(
-                                        readsParts ? manifest.objects() : List.<String>of(),
-                                        READS_AT_ONCE,
-                                        name -> patience.with(() -> archive.get(name)))
-                                .thenRun(() -> chosen = manifest)))
+                        .thenCompose(manifest -> isLoadable(manifest).thenCompose(isLoadable -> {
+                            if (!isLoadable) {
+                                damage.add(Editions.REST_IS_LATER);
+                                return completedFuture(null);
+                            }
+                            return Sweep.over(
+                                            readsParts ? manifest.objects() : List.<String>of(),
+                                            READS_AT_ONCE,
+                                            this::get)
+                                    .thenRun(() -> chosen = manifest);
+                        })))
                 .thenAccept(flaw -> flaw.ifPresent(damage::add));
+    }
+
+    private CompletableFuture<Boolean> isLoadable(SnapshotManifest manifest) {
+        return latest == Edition.CURRENT
+                ? completedFuture(true)
+                : get(manifest.home().objectsIn(manifest.id()).getFirst().name())
+                        .thenApply(first -> latest.isAtLeast(SnapshotLoads.editionIn(first)));
+    }
+
+    private CompletableFuture<ByteReader> get(String name) {
+        return patience.with(() -> archive.get(name));
     }
 }

@@ -32,6 +32,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,52 @@ class RollingUpgradeTest {
         changeAndRestore(archive);
         run("backup", "now").succeeded();
         run("backup", "verify").succeeded();
+    }
+
+    @Test
+    void copiesFromBeforeTheFinalizeTakeAClusterBackWithItsLaterErasures() throws Throwable {
+        start(LastRelease.build(directory.resolve("last")), Release.THIS);
+        run("backup", "set", Files.createDirectory(directory.resolve("archive")).toString())
+                .succeeded();
+        Tenant tenant = client.tenant("archived");
+        tenant.put(Map.of("partitions", 2));
+        tenant.send(List.of(Event.link(1, "login:ada", "cookie:a"), Event.link(1, "login:bob", "cookie:b")));
+        run("backup", "now").succeeded();
+        cluster.down();
+        for (int node = 0; node < NODES; node++) {
+            PathUtils.copyDirectory(cluster.nodeDir(node), directory.resolve("copy" + node));
+        }
+        startAll(next);
+        await(() -> run("upgrade", "finalize").exitCode() == 0);
+        run("erase", "-t", "archived", "login:ada", "--suppress", "--yes").succeeded();
+        run("backup", "now").succeeded();
+
+        cluster.down();
+        for (int node = 0; node < NODES; node++) {
+            PathUtils.deleteDirectory(cluster.nodeDir(node));
+            PathUtils.copyDirectory(directory.resolve("copy" + node), cluster.nodeDir(node));
+            Run.of("mark-restored", "--token=back", "--data=" + cluster.nodeDir(node))
+                    .succeeded();
+        }
+        startAll(next);
+        await(() -> run("status").out().contains("tenant recover"));
+        run("tenant", "recover", "archived", "--yes").succeeded();
+        String fresh = Files.createDirectory(directory.resolve("fresh")).toString();
+        run("backup", "set", fresh).succeeded();
+        roll(old);
+
+        tenant.send(List.of(Event.link(System.currentTimeMillis(), "login:ada", "cookie:c")));
+        assertThat(tenant.resolve("login:ada")).isEmpty();
+        assertThat(tenant.resolve("login:bob")).isPresent();
+        changeAndRestore(fresh);
+    }
+
+    private void startAll(Release release) throws Exception {
+        for (int node = 0; node < NODES; node++) {
+            releases.put(node, release);
+            cluster.start(node);
+        }
+        cluster.awaitServing(List.of(0, 1, 2));
     }
 
     private void changeAndRestore(String archive) {
