@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { expectedToFail } from "../expected-to-fail.js";
 import { EVENTS_URL, Tab } from "./browser.js";
 import { ADA, browser, cluster, event, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
 
@@ -162,6 +163,37 @@ test("an erasure whose answer was lost still warns of what stays", async (contex
   const { tab } = await withLinks(context, "admin", [...ADA, ["login:ada", "email:second@example.com"]]);
   await tab.lookUp("cookie:c1");
   assert.match(await tab.actTwice("Erase cookie:c1"), /^Erased.*else's:\s+email:second@example.com\s+An earlier/s);
+});
+
+test("nor does it name her own login, which has returned since", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", [...ADA, ["login:ada", "email:second@example.com"]]);
+  await tab.lookUp("cookie:c1");
+  const comeBack = () => send(tenant, { ts: Date.now(), identifiers: ["login:ada"] });
+  assert.match(await tab.actTwice("Erase cookie:c1", comeBack), /else's:\s+email:second@example.com\s+An earlier/s);
+  assert.equal((await resolve(tenant, "login:ada")).size, 1);
+});
+
+test("a person whom a colleague has just erased can still be suppressed", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA);
+  await tab.lookUp("login:ada");
+  await press(tab, "Erase and suppress login:ada");
+  await send(tenant, event("erase", "login:ada"));
+  const outcome = await answer(tab, "Erase and suppress");
+  expectedToFail("the erasure names a profile that has ended", () => assert.doesNotMatch(outcome, /has changed/));
+});
+
+test("in an upgrade, an erasure spares one who joins while it is on its way", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA);
+  await atFirstLevel(tab);
+  await tab.page.route(EVENTS_URL, async (route) => {
+    if (!route.request().postData()?.includes("if_profile")) {
+      await send(tenant, link("login:ada", "cookie:guest"));
+    }
+    await route.fallback();
+  });
+  await tab.lookUp("login:ada");
+  const outcome = await tab.confirm("Erase login:ada");
+  expectedToFail("nodes of 0.5.0 cannot check it", () => assert.match(outcome, /^The profile has changed/));
 });
 
 test("the block of an erased identifier is listed, and can be lifted", async (context) => {
