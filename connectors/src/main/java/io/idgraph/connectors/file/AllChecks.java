@@ -13,7 +13,8 @@ public final class AllChecks implements FileCheck {
     public AllChecks(
             String tenant, Fields fields, LoginSample.@Nullable Known known, boolean areIdsWhole, Runnable ifPartial) {
         this.ifPartial = ifPartial;
-        checks.addAll(List.of(new SharedValues(fields), new StaffLogins(fields), new Brands(tenant)));
+        checks.addAll(List.of(
+                new SharedValues(fields), new StaffLogins(fields), new Brands(tenant), new PersonalNames(fields)));
         if (known != null) {
             checks.add(new LoginSample(fields, known));
         }

@@ -32,7 +32,7 @@ final class Brands implements FileCheck {
         this.tenant = tenant;
     }
 
-    private static long numberIn(String id) {
+    static long numberIn(String id) {
         long number = 0;
         for (int i = id.indexOf(':'); i < id.length() && number < Long.MAX_VALUE / 100; i++) {
             int digit = Character.digit(id.charAt(i), 10);

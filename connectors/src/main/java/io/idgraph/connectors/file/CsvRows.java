@@ -24,6 +24,7 @@ public final class CsvRows implements Rows {
     private final RowShape shape;
     private final CutEnd cutEnd;
     private final Routing routing;
+    private final List<Integer> nameColumns;
     private final List<Integer> tenantColumns = new ArrayList<>();
 
     CsvRows(TextFile file, CsvOptions options, Target target) throws IOException {
@@ -39,6 +40,8 @@ public final class CsvRows implements Rows {
                 tenantColumns.add(i);
             }
         }
+        this.nameColumns = KnownColumns.firstAndLastName(
+                header.columns().stream().map(Column::name).toList());
         this.shape = new RowShape(header, file.head());
         this.cutEnd = new CutEnd(file, header);
         this.times = options.times();
@@ -138,7 +141,20 @@ public final class CsvRows implements Rows {
         }
         return identifiers.isEmpty()
                 ? new Row.Unusable(line, "the row has no identifier")
-                : new Row.Link(line, route.named(), new Event("link", null, ts, identifiers).asConfirmed(), brands);
+                : new Row.Link(
+                        line,
+                        route.named(),
+                        new Event("link", null, ts, identifiers).asConfirmed(),
+                        brands,
+                        fullNameIn(cells));
+    }
+
+    private String fullNameIn(List<String> cells) {
+        if (nameColumns.isEmpty()) {
+            return "";
+        }
+        List<String> parts = nameColumns.stream().map(cells::get).toList();
+        return parts.stream().anyMatch(SpreadsheetCells::isMissing) ? "" : String.join(" ", parts);
     }
 
     /** A person named Total has something besides counts. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,11 @@ final class KnownColumns {
                     + "|reservation|shipment|ticket|click|clid|impression|event|message|request|push|fcm|apns)"
                     + "(id|uuid|guid|key|token|no|nr|num|number|ref|code)?$");
 
+    private static final List<Pattern> NAME_PARTS = Stream.of(
+                    "firstname|givenname|forename|fname", "lastname|familyname|surname|lname")
+            .map(part -> Pattern.compile("(customer|contact|traits|contexttraits)?(" + part + ")"))
+            .toList();
+
     private static final Pattern PUNCTUATION = Pattern.compile("[\\s\\p{Z}_.$-]");
 
     private static final Map<String, String> TYPES = new HashMap<>();
@@ -111,6 +117,16 @@ final class KnownColumns {
             case "email", "phone" -> all.containsAll(List.of("groupid", "receivedat"));
             default -> false;
         };
+    }
+
+    /** The places of both columns, or none. */
+    static List<Integer> firstAndLastName(List<String> names) {
+        List<String> all = fold(names);
+        List<Integer> places = NAME_PARTS.stream()
+                .flatMap(part -> all.stream().filter(part.asMatchPredicate()).limit(1))
+                .map(all::indexOf)
+                .toList();
+        return places.size() == NAME_PARTS.size() ? places : List.of();
     }
 
     static boolean namesTenant(String name) {

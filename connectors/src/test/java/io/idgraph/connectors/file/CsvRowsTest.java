@@ -412,6 +412,15 @@ class CsvRowsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a whole file that ends in login 12 is the same", withExceptions = AssertionError.class)
+    void refusesACutLoginThatIsAsLongAsOneAbove() throws IOException {
+        assertThat(read("email,login\nc@x.org,17\n" + "a@x.org,1206\n".repeat(30) + "b@x.org,12"))
+                .last()
+                .asString()
+                .doesNotContain("login:12");
+    }
+
+    @Test
     void saysThatAColumnInAFoldersNameCannotBeRead() {
         var choice = new ColumnChoice(Map.of("dt", "ts"), Set.of(), Set.of(), Set.of(), Set.of("dt"));
 

@@ -158,6 +158,59 @@ class SameVerdictTest {
                 .anyMatch(it -> it.contains("among businesses"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"source", "bu"})
+    void soIsASecondSystemUnderAnyColumnIfItsCustomersHaveOtherNames(String column) throws IOException {
+        assertThat(objections(tenLoginsAgainAs(column, "Omar,Haddad"), Format.CSV, "card"))
+                .singleElement()
+                .asString()
+                .contains("several people", "--accept 'user_id'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Ines,Costa", "INÊS,Haddad", "Nessa,Costa-Haddad", "Costa,Ines", ",", "Omar,"})
+    void aNameThatHasChangedInPartIsOnePersons(String name) throws IOException {
+        assertThat(objections(tenLoginsAgainAs("source", name), Format.CSV, "card"))
+                .isEmpty();
+    }
+
+    @Test
+    void ordersMayNameTheirRecipientsBesideTheBuyersEmails() throws IOException {
+        String orders = csv(
+                "user_id,email,own,first_name,last_name",
+                300,
+                i -> "u%d,%s,,%s"
+                        .formatted(
+                                i / 3,
+                                email(i / 3 * 2 + i % 3 / 2),
+                                List.of("Ines,Costa", "Omar,Haddad", "Li,Wei").get(i % 3)));
+
+        assertThat(objections(orders, Format.CSV, "card")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a few second emails from elsewhere are the same", withExceptions = AssertionError.class)
+    void aSmallSecondSystemIsFoundWithoutNames() throws IOException {
+        assertThat(objections(tenLoginsAgainUnder("source"), Format.CSV, "card"))
+                .isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a home and a work address for each are the same", withExceptions = AssertionError.class)
+    void soAreBrandsUnderAnUnknownColumn() throws IOException {
+        String file = csv("user_id,email,own,bu", 600, i -> "u%d,%s,,b%d".formatted(i % 300, email(i), i / 300));
+
+        assertThat(objections(file, Format.CSV, "card")).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "kiosks are the same", withExceptions = AssertionError.class)
+    void soAreUnlistedModelsInAColumnOfIds() throws IOException {
+        String file = csv("cookie,device_id,own", 100, i -> "c%d,CPH220%d,".formatted(i, i % 5));
+
+        assertThat(objections(file, Format.CSV, "card")).isNotEmpty();
+    }
+
     @Test
     @ExpectedToFail(value = "clerks beside members' numbers are the same", withExceptions = AssertionError.class)
     void ordersUnderAnUnknownNameAreNoPeople() throws IOException {
@@ -176,6 +229,13 @@ class SameVerdictTest {
 
     private static String tenLoginsAgainUnder(String column) {
         return csv("user_id,email,own," + column, 310, i -> "u%d,%s,,b%d".formatted(i % 300, email(i), i / 300));
+    }
+
+    private static String tenLoginsAgainAs(String column, String name) {
+        return csv(
+                "user_id,email,own,First Name,Last Name," + column,
+                310,
+                i -> "u%d,%s,,%s,b%d".formatted(i % 300, email(i), i < 300 ? "Ines,Costa" : name, i / 300));
     }
 
     private static String csv(String header, int count, IntFunction<String> row) {
