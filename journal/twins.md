@@ -8,7 +8,7 @@ of them. `L` is a login, `E` an email, `P` a phone, `K` a card and `C` a cookie.
 | `L C`, `E C` | Her own email | A guest's | The first, until C meets somebody else |
 | `L E1`, then `L E2` on two days | Her new address | Two gifts | The first |
 | `L C`, `E1 C`, `L E2 C` | E1 is hers, and E2 gets a gift | E1 is a guest's, and E2 hers | The first. Otherwise any one link takes her email |
-| `L P1`, `E P2`, `L E` | Her two phones | P2 is a recipient's | The first. In the twin the wrong merge came with `E P2`, which is also any guest's order |
+| `L P1`, `E P2`, `L E` | Her two phones | P2 is a recipient's | The twin, by a hold. It was the first until the verdicts below |
 | One email with eight new cookies a day | A reader who clears them | A filler at a till | The first |
 | `L E1 K`, `block E1`, `E2 K` | E1 was a placeholder | E1 is hers, and E2 a friend's | The first, as the block says |
 | `L` with 20 unconfirmed emails | A till | A customer who invites friends | The first, and split the twin |
@@ -16,7 +16,7 @@ of them. `L` is a login, `E` an email, `P` a phone, `K` a card and `C` a cookie.
 | Any link from a write key | The truth | A lie | The first |
 | `L P`, `unlink L P`, and P's old ID is read | The reader got it for P's owner | The reader has taken it for L's | The first. The twin would leak L's data |
 | A suppressed `E`, then `L E C` | She has a new account | A stranger sends her a gift | The first, and drop the twin's link with the status `erased` |
-| `login:visitor` | A chosen name | What all visitors get | The first, and the reverse for `login:nil` |
+| `login:visitor` | A chosen name | What all visitors get | The twin, as for `login:nil`. It was the first until the verdicts below |
 | A cookie of 0.2.0 with one old link | It was seen alone yesterday, which 0.2.0 did not keep | It was not | The first, and expire the twin late |
 
 ## Trying the other choice
@@ -34,6 +34,25 @@ Four rules were turned round, and `RightPeopleTest` ran five seeds of each kind 
 The first change only splits more. The shop's traffic says nothing about the other three. The last two were built earlier, and each
 [gave a customer a gift's recipient](bugs/held-first-email.md). Without introductions, every customer of a sender that never names a login and
 an email together is split, which `weak_joins: none` offers.
+
+## Verdicts of a second model
+
+A second model, which had not written the above, tried to refute each argument. It asked whether the histories differ in anything, and whether a hold or a split serves both.
+
+| Fault | Verdict |
+|---|---|
+| A second phone comes with her first email | Refuted. A hold serves both, once the held email [keeps its place](bugs/held-first-email.md). Fixed |
+| A stranger's held card brings a first email | Refuted and fixed in the same way |
+| An expired browser forgets its only user | Refuted. The logs differ, and the objection was only [memory](bugs/expired-browser-introduced-strangers.md). Fixed |
+| `login:visitor` | Refuted. Leaving it out splits one customer and merges nobody. [Fixed for some more values](bugs/models-and-foreign-fillers-linked.md), but no list is whole |
+| Two systems in one file | Refuted for files with [names](bugs/import-ignored-names.md). Without them the bytes are those of second emails, and a refusal would stop ordinary files |
+| A stranger signs in on a guest's tablet during a block | Stands. The block plays no part: `E P`, `L P` is any introduction. His held sign-in is more evidence that he is she, so a rule that held him must hold all, which is `weak_joins: none` |
+| `L C`, `E1 C`, `L E2 C` | A split would serve both, and no recipient could now take the place. Not built: each gift would part her from her email, for good if her sender never names both, and her erasure would then miss it. The manual promises otherwise, and `thefts.txt` pins that |
+| Two gifts on two days | Stands. A hold splits 3 to 5 more people in 100, and takes away a confirmation that the manual promises |
+| A slow filler, a lying sender | Stand. The only hold that serves is of every link |
+| Invitations, placeholders, `login:nil`, a suppressed email, an old ID | Stand. The rules already take the split, and the other choice merges or leaks |
+| A link that a suppressed filler had dropped | No twin, since the floor tells the histories apart. Not built: gateways would have to pass old links' fillers on, and the rules leave them out on their fastest path. Refusing all such links would refuse older files. What counts late is a true link without its filler |
+| An `unlink` that is resent after a loss | Stands, and needs no wrong clock. An unlink dated 2 can wait in a queue, arrive after a link at 3, and be acknowledged. If both are lost and resent in that order, the pair must end retracted. Those are the very events of [the other history](lookalike-events.md). The rules take the split |
 
 ## What old data does not say
 

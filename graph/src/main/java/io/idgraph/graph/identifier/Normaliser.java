@@ -175,16 +175,16 @@ public final class Normaliser {
         return PhoneScreen.flawOfSpelling(value, valueStart, valueEnd, convertedPhone, phoneRegion);
     }
 
-    /** The same, but it also finds a filler's digest behind a label and a stock device ID, which releases up to 0.5.0 link. */
+    /** The same, but it also finds a filler's digest behind a label and {@link LaterFillers}, which releases up to 0.5.0 link. */
     public @Nullable Flaw strictLinkFlaw() {
         Flaw flaw = linkFlaw();
-        if (flaw != null || isUsualUuid || kind.isContact()) {
+        if (flaw != null || isUsualUuid) {
             return flaw;
         }
-        if (StockDeviceIds.include(value, valueStart, valueEnd) && kind != Kind.LOGIN) {
+        if (LaterFillers.include(kind, packed(), value, valueStart, valueEnd)) {
             return Flaw.PLACEHOLDER;
         }
-        byte[] digest = Digests.decodeLabelled(value, valueStart, valueEnd);
+        byte[] digest = kind.isContact() ? null : Digests.decodeLabelled(value, valueStart, valueEnd);
         return digest != null && LinkScreen.isFillerDigest(digest, 0, digest.length) ? Flaw.PLACEHOLDER : null;
     }
 

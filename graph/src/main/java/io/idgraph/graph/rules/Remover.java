@@ -67,7 +67,7 @@ final class Remover {
         }
         steps.repeat(due.length, i -> {
             if (due[i] && workspace.end(i).partners().held() == 0) {
-                new SharedBeforeExpiry(home).note(workspace.end(i));
+                new UsedBeforeExpiry(home).note(workspace.end(i));
                 remove(workspace.end(i));
             }
         });

@@ -129,7 +129,7 @@ final class Watch {
     }
 
     private boolean hasLostHistory(End end) {
-        return home.erasures().floorOf(end.array, end.offset) != null || new SharedBeforeExpiry(home).includes(end);
+        return home.erasures().floorOf(end.array, end.offset) != null || new UsedBeforeExpiry(home).includes(end);
     }
 
     /** Such a pair contests nothing, since parting her from her email would leave its place to the recipient. */

@@ -52,16 +52,6 @@ class OpenRemovalIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "that would take a record of every expired cookie", withExceptions = AssertionError.class)
-    void anExpiredBrowserRemembersItsOnlyLogin() {
-        tenant.apply(link(NOW, "login:ann", BROWSER), event(Op.EXPIRE, "cookie", NOW + 1, BROWSER));
-
-        tenant.apply(link(NOW + 2, "login:bob", BROWSER), link(NOW + 2, ADA, BROWSER));
-
-        assertThat(tenant.together("login:bob", ADA)).isFalse();
-    }
-
-    @Test
     @ExpectedToFail(value = "a hash does not say which horizon covers it", withExceptions = AssertionError.class)
     void aConcealedRetractionIsFreedBeyondItsHorizon() {
         tenant.apply(
@@ -83,6 +73,25 @@ class OpenRemovalIssuesTest {
         tenant.apply(event(Op.EXPIRE, "cookie", NOW + 90 * DAY, BROWSER));
 
         assertThat(tenant.home.giants().size(Table.OPS)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it may return at any time, and must introduce nobody",
+            withExceptions = AssertionError.class)
+    void soIsTheHashOfAnExpiredBrowser() {
+        tenant.apply(link(NOW, ADA, BROWSER), event(Op.EXPIRE, "cookie", NOW + DAY, BROWSER));
+
+        assertThat(tenant.home.giants().size(Table.OPS)).isZero();
+    }
+
+    @Test
+    void anExpiredBrowserRemembersItsOnlyLogin() {
+        tenant.apply(link(NOW, "login:ann", BROWSER), event(Op.EXPIRE, "cookie", NOW + 1, BROWSER));
+
+        tenant.apply(link(NOW + 2, "login:bob", BROWSER), link(NOW + 2, ADA, BROWSER));
+
+        assertThat(tenant.together("login:bob", ADA)).isFalse();
     }
 
     @Test

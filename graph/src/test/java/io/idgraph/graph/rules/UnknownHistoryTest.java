@@ -145,20 +145,24 @@ class UnknownHistoryTest {
     }
 
     @Test
-    void aSharedBrowserIntroducesNobodyAfterItsExpiry() {
+    void aUsedBrowserIntroducesNobodyAfterItsExpiry() {
         var shop = new LocalTenant();
-        shop.apply(link(NOW, "login:ann", "cookie:shared", "cookie:own"), link(NOW, "login:bob", "cookie:shared"));
-        shop.apply(event(Op.EXPIRE, "cookie", NOW + 1, "cookie:shared", "cookie:own", "login:bob"));
+        shop.apply(
+                link(NOW, "login:ann", "cookie:shared", "cookie:own"),
+                link(NOW, "login:bob", "cookie:shared"),
+                link(NOW, "cookie:unused"));
+        shop.apply(event(Op.EXPIRE, "cookie", NOW + 1, "cookie:shared", "cookie:own", "cookie:unused", "login:bob"));
         assertThat(shop.resolve("cookie:shared")).isNull();
         LocalTenant later = shop.restoredCopy();
 
-        for (String name : List.of("shared", "own")) {
+        for (String name : List.of("shared", "own", "unused")) {
             later.apply(
                     link(NOW + 2, "login:" + name, "cookie:" + name),
                     link(NOW + 2, "email:" + name + "@example.com", "cookie:" + name));
         }
 
         assertThat(later.together("login:shared", "email:shared@example.com")).isFalse();
-        assertThat(later.together("login:own", "email:own@example.com")).isTrue();
+        assertThat(later.together("login:own", "email:own@example.com")).isFalse();
+        assertThat(later.together("login:unused", "email:unused@example.com")).isTrue();
     }
 }

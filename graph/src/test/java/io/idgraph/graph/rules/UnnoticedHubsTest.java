@@ -111,7 +111,34 @@ class UnnoticedHubsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it may be a customer's chosen name", withExceptions = AssertionError.class)
+    void norDoesAModelOrAPlatform() {
+        assertThat(Stream.of(
+                        "iPhone14,2", "iPad", "iPhone 15 Pro Max", "SM-G991B", "Pixel 8a", "Galaxy S23 Ultra", "web"))
+                .allMatch(each -> linkFlaw("device:" + each) != null && linkFlaw("idfv:" + each) != null);
+        assertThat(Stream.of(
+                        "device:iphone-7f3a",
+                        "device:ipad2",
+                        "device:sm-10293847",
+                        "device:web-1",
+                        "login:iPhone14,2",
+                        "card:SM-A1234"))
+                .allMatch(each -> linkFlaw(each) == null);
+    }
+
+    @Test
+    void fillersInOtherLanguagesAreLeftOut() {
+        assertThat(Stream.of(
+                        "email:naotem@gmail.com",
+                        "email:SinCorreo@tienda.mx",
+                        "email:keine@keine.de",
+                        "login:Unbekannt",
+                        "card:inconnu"))
+                .allMatch(each -> linkFlaw(each) == Flaw.PLACEHOLDER);
+        assertThat(Stream.of("email:keiner.m@web.de", "email:visitor@gmail.com", "login:visitor7", "login:gaston"))
+                .allMatch(each -> linkFlaw(each) == null);
+    }
+
+    @Test
     void aLoginThatEveryVisitorGetsIsLeftOut() {
         assertThat(linkFlaw("login:visitor")).isNotNull();
     }

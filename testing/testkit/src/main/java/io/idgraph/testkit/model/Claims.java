@@ -25,7 +25,7 @@ final class Claims {
     }
 
     private final Map<Pair, Retraction> retractions = new HashMap<>();
-    private final Set<String> sharedBeforeExpiry = new HashSet<>();
+    private final Set<String> usedBeforeExpiry = new HashSet<>();
     private final Set<Claim> held = new HashSet<>();
     private final Profiles profiles;
     private final Blocks blocks;
@@ -146,9 +146,10 @@ final class Claims {
     }
 
     void noteExpiry(Member member) {
+        int least = holds.policy().weakJoins() == WeakJoins.FIRST ? 1 : 2;
         if (member.level(holds.policy()) != Level.STRONG
-                && Stream.of("login", "email", "phone").anyMatch(kind -> member.everPairedWith(kind) > 1)) {
-            sharedBeforeExpiry.add(member.key);
+                && Stream.of("login", "email", "phone").anyMatch(kind -> member.everPairedWith(kind) >= least)) {
+            usedBeforeExpiry.add(member.key);
         }
     }
 
@@ -220,7 +221,7 @@ final class Claims {
                 && (partner.isLoginOrEmail() || partner.is("phone"))
                 && ((end.everPairedWith(partner.kind) > 1 && !mayBeAGift)
                         || floors.has(end.key)
-                        || sharedBeforeExpiry.contains(end.key))
+                        || usedBeforeExpiry.contains(end.key))
                 && end.level(holds.policy()) != Level.STRONG) {
             end.contested = true;
             repair.suspect(end);

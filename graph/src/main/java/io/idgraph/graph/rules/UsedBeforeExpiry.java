@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
@@ -10,12 +11,14 @@ import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
 
-/** A hash of each weak identifier that had met two people when it expired, so that it introduces nobody if it returns. */
-record SharedBeforeExpiry(Home home) {
+/** A hash of each weak identifier that had met somebody when it expired, so that it introduces nobody if it returns. */
+record UsedBeforeExpiry(Home home) {
     void note(End expired) {
         long history = expired.history();
-        boolean metTwo = Kind.PERSONAL.stream().anyMatch(kind -> History.everPaired(history, kind) > 1);
-        if (metTwo && home.edition().isAtLeast(Edition.FIFTH) && home.limits().isWeak(expired.array, expired.offset)) {
+        // Most have met one person, which is worth its memory only where browsers introduce.
+        int least = home.limits().weakJoins() == WeakJoins.FIRST ? 1 : 2;
+        boolean wasUsed = Kind.PERSONAL.stream().anyMatch(kind -> History.everPaired(history, kind) >= least);
+        if (wasUsed && home.edition().isAtLeast(Edition.FIFTH) && home.limits().isWeak(expired.array, expired.offset)) {
             home.giants().addOp(hashOf(expired));
         }
     }
