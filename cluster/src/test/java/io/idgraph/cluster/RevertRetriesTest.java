@@ -7,12 +7,60 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which held pairs a revert tries again. */
 class RevertRetriesTest extends RevertStory {
+    @ParameterizedTest
+    @CsvSource({HERS + "," + EVE, PHONE + ",phone:+14158672002"})
+    void noGiftTakesThePlaceOfAContactThatAWrongLinkGaveAway(String hers, String recipients) {
+        long from = graph.link(BAD, BOB, hers);
+        graph.confirm(GOOD, ADA, hers);
+        graph.link(GOOD, ADA, recipients);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, recipients)).isFalse();
+        assertThat(graph.together(ADA, hers)).isTrue();
+    }
+
+    @Test
+    void herPlainEmailReturnsFromTheWrongLoginToo() {
+        long from = graph.link(BAD, BOB, HERS);
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, ADA, EVE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    void aGiftStaysHeldThoughHerOwnEmailIsReverted() {
+        long from = graph.link(BAD, ADA, HERS);
+        graph.confirm(GOOD, ADA, HERS);
+        graph.link(GOOD, ADA, EVE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "her login stays introduced to the stranger", withExceptions = AssertionError.class)
+    void herOwnEmailJoinsAfterAWrongIntroductionWasReverted() {
+        graph.link(GOOD, ADA, BROWSER);
+        revertFrom(graph.link(BAD, EVE, BROWSER));
+
+        graph.link(GOOD, ADA, HERS);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
     @Test
     void noGiftTakesThePlaceOfHerEmailThatAWrongOneHeld() {
         long from = graph.link(BAD, ADA, "email:wrong@gmail.com");

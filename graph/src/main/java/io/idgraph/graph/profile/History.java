@@ -24,7 +24,7 @@ public final class History {
     /** An unsure link has named this login or email, so its seen time may be ahead. */
     public static final long SEEN_UNSURE = 1 << 19;
 
-    /** An unconfirmed email was held apart from this login as a second contact, and may be her own. It is never cleared. */
+    /** An email was held apart from this login, as a second contact or another's, and may be her own. It is never cleared. */
     public static final long HELD_EMAIL = 1L << 62;
 
     public static final long HELD_PHONE = 1L << 63;

@@ -267,10 +267,8 @@ final class Linker {
         if (reason == null) {
             return joiner.link(a, b, before, trial, released);
         }
-        if (reason == HoldReason.UNCONFIRMED) {
-            watch.flagLoginBeside(a, trial.contactsHeldFrom(a, b));
-            watch.flagLoginBeside(b, trial.contactsHeldFrom(b, a));
-        }
+        watch.flagLoginBeside(a, trial.contactsHeldFrom(a, b, reason));
+        watch.flagLoginBeside(b, trial.contactsHeldFrom(b, a, reason));
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, claim) : claim.is(Claim.CUT) ? claim.block() : 0;
         return claims.hold(

@@ -56,11 +56,15 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
                         && first.profile().count(Kind.LOGIN) + second.profile().count(Kind.LOGIN) > 0);
     }
 
-    /** The flags of {@link History} that the login at one end gets if the pair is held as unconfirmed. */
-    long contactsHeldFrom(Party customer, Party other) {
-        if (!limits.edition().isAtLeast(Edition.FIFTH)
-                || customer.profile().count(Kind.LOGIN) == 0
-                || !bringsASecond()) {
+    /** The flags of {@link History} that the login at one end gets if the pair is held for this reason. */
+    long contactsHeldFrom(Party customer, Party other, HoldReason reason) {
+        if (!limits.edition().isAtLeast(Edition.FIFTH) || customer.profile().count(Kind.LOGIN) == 0) {
+            return 0;
+        }
+        if (customer.kind() == Kind.LOGIN && lostItsContact(reason)) {
+            return other.kind() == Kind.EMAIL ? History.HELD_EMAIL : History.HELD_PHONE;
+        }
+        if (reason != HoldReason.UNCONFIRMED || !bringsASecond()) {
             return 0;
         }
         return (other.profile().count(Kind.EMAIL) > 0 ? History.HELD_EMAIL : 0)
@@ -140,9 +144,19 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
     }
 
     private boolean bringsASecond() {
-        return limits.edition().isAtLeast(Edition.FIFTH)
-                ? bothHaveAContact() || wouldPassAHeldContact(first, second) || wouldPassAHeldContact(second, first)
-                : isASecond(first) || isASecond(second);
+        if (!limits.edition().isAtLeast(Edition.FIFTH)) {
+            return isASecond(first) || isASecond(second);
+        }
+        return bothHaveAContact()
+                || (!lostItsContact(claim.reason())
+                        && (wouldPassAHeldContact(first, second) || wouldPassAHeldContact(second, first)));
+    }
+
+    /** Whether it is a login's pair with an email or phone that somebody else had first. */
+    private boolean lostItsContact(@Nullable HoldReason reason) {
+        return (reason == HoldReason.TYPE_LIMIT || reason == HoldReason.SHARED)
+                && first.kind() == Kind.LOGIN
+                && second.kind().isContact();
     }
 
     /** Otherwise a gift's recipient would take the place of her own email or phone while that is held. */

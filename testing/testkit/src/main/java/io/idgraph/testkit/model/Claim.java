@@ -69,6 +69,13 @@ final class Claim {
         return reason != null;
     }
 
+    /** Whether it is a login's pair with an email or phone that somebody else had first. */
+    boolean hasLostAContact() {
+        return (reason == HoldReason.TYPE_LIMIT || reason == HoldReason.SHARED)
+                && first.is("login")
+                && second.isEmailOrPhone();
+    }
+
     boolean isApart() {
         return first.profile.id != second.profile.id;
     }

@@ -173,7 +173,6 @@ final class Claims {
         if (!claim.isHeld()) {
             claim.markWhenHeld = claim.mark;
         }
-        claim.reason = reason;
         for (Member end : claim.ends()) {
             Member login = end.profile.oldestLogin;
             if (reason == HoldReason.UNCONFIRMED && login != null) {
@@ -181,6 +180,7 @@ final class Claims {
                 login.heldContacts.addAll(holds.contactsHeldFrom(end, claim));
             }
         }
+        claim.reason = reason;
         claim.deferred |= reason == HoldReason.BLOCKED;
         claim.provisional &= claim.intact;
         held.add(claim);
@@ -238,6 +238,11 @@ final class Claims {
         }
         if (reason != null) {
             hold(claim, reason);
+            if (claim.hasLostAContact()) {
+                Objects.requireNonNull(claim.first.profile.oldestLogin)
+                        .heldContacts
+                        .add(claim.second.kind);
+            }
         } else if (claim.returns() && !released) {
             join(claim);
         } else {

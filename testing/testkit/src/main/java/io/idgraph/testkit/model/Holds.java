@@ -69,7 +69,9 @@ record Holds(Policy policy) {
 
     private boolean bringsASecond(Claim claim) {
         return bothHaveAContact(claim)
-                || claim.ends().stream().anyMatch(end -> passesAHeldContact(end.profile, claim.otherThan(end).profile));
+                || (!claim.hasLostAContact()
+                        && claim.ends().stream()
+                                .anyMatch(end -> passesAHeldContact(end.profile, claim.otherThan(end).profile)));
     }
 
     private boolean bothHaveAContact(Claim claim) {
