@@ -20,8 +20,10 @@ Release 0.5.1 mends several rules, and is the first whose nodes run beside older
 
 | Habits | Edition | Wrongly merged | Split | Wrong phone |
 |---|---|---|---|---|
-| Typical | Fourth and fifth | 0.012% | 6.780% | 0.016% |
-| Harsh | Fourth and fifth | 0.060% | 13.251% | 0.047% |
+| Typical | Fourth | 0.012% | 6.780% | 0.016% |
+| Typical | Fifth | 0.000% | 6.780% | 0.016% |
+| Harsh | Fourth | 0.060% | 13.251% | 0.047% |
+| Harsh | Fifth | 0.000% | 13.251% | 0.045% |
 
-The figures are equal to the last digit. So that shop seldom if ever sends what the changed rules judge, and it does not
-measure their cost in splits.
+All of the difference is from [one rule](bugs/gift-took-a-stolen-emails-place.md). That shop seldom if ever sends what the
+other changed rules judge, so it does not measure their cost in splits.
