@@ -158,21 +158,22 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /**
-     * Called at each tick once the credentials have changed. The connection ends as an idle one does, with no message lost,
-     * unless the peer ignores the goodbye. Chance spreads the new handshakes over a few ticks.
+     * Called at each tick once the credentials have changed. Returns whether it is time to replace the connection: chance
+     * spreads the new handshakes over a few ticks. If that takes too long, it ends all the same.
      */
-    void tickOutdated(RandomGenerator random) {
+    boolean tickOutdated(RandomGenerator random) {
         outdatedTicks++;
         revokedTicks += handshake.isRevoked() ? 1 : 0;
         if (revokedTicks > 1 || outdatedTicks > timeouts.outdatedTicks()) {
             abort();
-        } else if (isOpen() && (revokedTicks > 0 || outdatedTicks > random.nextInt(PeerTimeouts.RENEWAL_TICKS))) {
+        } else if (isOpen() && (revokedTicks > 0 || outdatedTicks >= timeouts.outdatedTicks() - 1)) {
             sayGoodbye();
         }
+        return isOpen() && outdatedTicks > random.nextInt(PeerTimeouts.RENEWAL_TICKS);
     }
 
     /** The other side closes, so that what it has already sent still arrives. */
-    private void sayGoodbye() {
+    void sayGoodbye() {
         state = State.RETIRING;
         awaitsReceipt = true;
         send(Frame.signal(Frame.GOODBYE));

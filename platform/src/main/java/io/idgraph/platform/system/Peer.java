@@ -31,6 +31,10 @@ final class Peer {
     @Nullable
     Connection connection;
 
+    /** The last outdated connection whose successor has been dialed. */
+    @Nullable
+    Connection renewed;
+
     boolean dialing;
     boolean flushDue;
     long nextSearchMillis;

@@ -11,7 +11,7 @@ record PeerTimeouts(
         int tickMillis, int connectTicks, int handshakeTicks, int silenceTicks, int idleTicks, int claimAgainTicks) {
     static final PeerTimeouts DEFAULT = new PeerTimeouts(500, 3, 20, 8, 240, 10);
 
-    /** After a change of credentials, each connection says goodbye within this time. */
+    /** After a change of credentials, each connection's successor is dialed within this time. */
     static final int RENEWAL_TICKS = 4;
 
     /** How long a connection can outlast the credentials that it was made with. */

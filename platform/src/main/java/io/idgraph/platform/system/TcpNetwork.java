@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -332,10 +333,27 @@ public final class TcpNetwork implements Network {
     private void tick() {
         for (Connection connection : List.copyOf(connections)) {
             connection.tick();
-            if (credentials.isOutdated(connection.channel())) {
-                connection.tickOutdated(loop.random());
+            if (credentials.isOutdated(connection.channel()) && connection.tickOutdated(loop.random())) {
+                renew(connection);
             }
         }
+    }
+
+    /** It carries messages until its successor has opened, or has failed to. */
+    private void renew(Connection outdated) {
+        Peer peer = peerOf(outdated);
+        boolean isInUse = outdated.equals(peer.connection);
+        if (isInUse && !outdated.equals(peer.renewed) && peer.address != null) {
+            peer.renewed = outdated;
+            dial(peer, peer.address);
+        } else if (!isInUse || !peer.dialing) {
+            outdated.sayGoodbye();
+        }
+    }
+
+    private Peer peerOf(Connection authenticated) {
+        String node = Objects.requireNonNull(authenticated.claimed()).node();
+        return authenticated.isExpress() ? expressPeer(node) : peer(node);
     }
 
     private void deliver(String fromNode, Lane lane, byte[] message) {
@@ -383,7 +401,7 @@ public final class TcpNetwork implements Network {
         public void authenticated(Connection connection, Hello identity) {
             gatekeeper.connected(identity);
             sockets.proved(connection.channel(), identity, localNode);
-            Peer peer = connection.isExpress() ? expressPeer(identity.node()) : peer(identity.node());
+            Peer peer = peerOf(connection);
             peer.learn(identity.address());
             peer.connection = connection;
             connection.channel().closeFuture().addListener(closed -> {

@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer that has proved the old secret ignores the goodbye, and goes on sending. The test makes the ticks. */
 class OutdatedConnectionTest {
@@ -51,7 +50,6 @@ class OutdatedConnectionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it says goodbye before its successor is dialed", withExceptions = AssertionError.class)
     void itCarriesMessagesWhileItsSuccessorTakesThreeSecondsToOpen() {
         var random = new SplittableRandom(1);
         for (int millis = 0; millis < 3_000; millis += PeerTimeouts.DEFAULT.tickMillis()) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Network.Lane;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes of three loops talk through a trunk. No connection here ends by being idle or silent. */
 @Timeout(120)
@@ -64,6 +67,31 @@ class PeerCredentialsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void theyCarryMessagesWhileTheirSuccessorsOpen(int loops) throws Exception {
+        TestNode a = start("a", loops).getLast();
+        TestNode b = start("b", loops).getLast();
+        a.learn(b.name, b.port);
+        a.send(b.name, (byte) 1);
+        next(b.inbox);
+
+        try (var slowWay = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            a.learn(b.name, slowWay.getLocalPort());
+            b.learn(a.name, slowWay.getLocalPort());
+            credentials.issueCertificate(List.of("localhost"));
+            a.network.use(credentials.files());
+            slowWay.setSoTimeout(30_000);
+            try (var _ = slowWay.accept()) {
+                a.send(b.name, (byte) 2);
+                b.send(a.name, (byte) 3);
+
+                assertThat(next(b.inbox).message()).containsExactly(2);
+                assertThat(next(a.inbox).message()).containsExactly(3);
+            }
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, secret", "3, secret", "1, certificate", "3, certificate"})
     void aConnectedPeerWithOnlyADroppedCredentialIsCutOffUntilItHasTheNew(int loops, String dropped) throws Exception {
         TestNode a = start("a", loops).getLast();
@@ -81,7 +109,7 @@ class PeerCredentialsTest {
         while (a.get(a.network::connectionCount) > 0) {
             Thread.sleep(10);
         }
-        while (!b.get(b.network::problems).toString().contains(dropped)) {
+        while (b.unreachable.isEmpty() || !b.get(b.network::problems).toString().contains(dropped)) {
             b.send(a.name, (byte) 1);
             Thread.sleep(10);
         }
