@@ -6,8 +6,10 @@ import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartedGatewayTest {
     private final World world = new World(1);
@@ -21,6 +23,28 @@ class RestartedGatewayTest {
         for (int millis = millisPerStart; millis <= 7_000; millis += millisPerStart) {
             world.runFor(millisPerStart);
             startAndWrite();
+        }
+
+        assertThat(receipts.savedEvents(first)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "lives are forgotten by their number, and not their age",
+            withExceptions = AssertionError.class)
+    void andWhileItStartsFourTimesInTwoSeconds() {
+        aReceiptOutlastsItsCallWhileItsNodeKeepsRestarting(100);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "lives are forgotten by their number, and not their age",
+            withExceptions = AssertionError.class)
+    void andWhileThousandsOfOtherLoopsWrite() {
+        RequestId first = startAndWrite();
+
+        for (int loop = 0; loop < 5_000; loop++) {
+            receipts.file(List.of(new RequestPart(new RequestId(loop, loop, 0, 0), 0, 1)), List.of());
         }
 
         assertThat(receipts.savedEvents(first)).isOne();

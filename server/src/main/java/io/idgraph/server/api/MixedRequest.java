@@ -163,7 +163,7 @@ final class MixedRequest {
 
     /**
      * A short timeout can leave other writes under way, and only this connection keeps the client's next ones behind
-     * those. So then it ends only if the client pipelines, as it does after an overload.
+     * those. So then it does not end at once.
      *
      * @param failure null if the tenant's write has not ended
      */
@@ -173,7 +173,7 @@ final class MixedRequest {
                 && !tenantsSent.contains(tenant)
                 && (failure == null || WriteOrder.isUnavailable(failure));
         if (isPassedOver && call.hasShortTimeout()) {
-            call.request().ifPipelining(() -> WriteOrder.stopBehind(call.request(), tenant));
+            WriteOrder.stopAndLinger(call.request(), tenant);
         } else if (isPassedOver || WriteOrder.isOverloaded(failure)) {
             WriteOrder.stopBehind(call.request(), tenant);
         }

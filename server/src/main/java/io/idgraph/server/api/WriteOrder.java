@@ -82,6 +82,12 @@ final class WriteOrder {
         request.endConnection();
     }
 
+    /** The same, but the connection ends only once a later write is refused while none of that tenant's is under way. */
+    static void stopAndLinger(Request request, String tenant) {
+        of(request).stopped.add(tenant);
+        request.ifPipelining(request::endConnection);
+    }
+
     private static WriteOrder of(Request request) {
         Attribute<WriteOrder> kept = request.ofConnection(OF_CONNECTION);
         if (kept.get() == null) {
@@ -100,6 +106,9 @@ final class WriteOrder {
                 return notSent("the request has waited too long to begin");
             }
             if (isStopped(tenant)) {
+                if (earlier == null) {
+                    request.endConnection();
+                }
                 return notSent("an earlier write on this connection has to be sent again");
             }
             if (earlier == null) {

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read is of one position, by the policy of that position, and no older than its connection's last. */
 class ReadPositionsTest {
@@ -76,6 +77,22 @@ class ReadPositionsTest {
         }
 
         assertThat(asked).containsExactly(1L, 10L, 20L, 30L, 1L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing shows that two connections are one client's",
+            withExceptions = AssertionError.class)
+    void norDoesItsClientsNextConnection() throws IOException {
+        node.answer("resolve", _ -> completedFuture(resolution(SEEN, null)));
+        try (RawClient first = node.connect()) {
+            first.send(LOOKUPS.getFirst()).read();
+        }
+
+        node.answer("resolve", arguments -> completedFuture(resolution((Long) arguments[3], null)));
+        try (RawClient next = node.connect()) {
+            assertThat(next.send(LOOKUPS.getFirst()).read().body()).contains("\"as_of\":" + SEEN);
+        }
     }
 
     static Stream<Arguments> otherReads() {

@@ -47,8 +47,6 @@ class WriteOrderTest {
     @Test
     void aWriteWaitsForOneThatHasOutlivedItsTimeout() throws Exception {
         CompletableFuture<Outcomes> first = outliveATimeout(LINK);
-        assertThat(connection.send(mixed(50)).read().body()).contains("\"retry\":1");
-        assertThat(writes).isEmpty();
         assertThat(node.listener.requestsInFlight()).isPositive();
 
         connection.send(EVENTS);
@@ -59,6 +57,20 @@ class WriteOrderTest {
         assertThat(connection.read().head()).contains(" 200 ").doesNotContain("close");
         assertThat(writes).isEmpty();
         TestCluster.await(() -> node.listener.inFlightBytes() == 0);
+    }
+
+    @Test
+    void noWritePassesAPartThatTimedOutUnsent() throws Exception {
+        CompletableFuture<Outcomes> first = outliveATimeout(LINK);
+        node.answer("write", this::saveAtOnce);
+        var unsent = connection.send(mixed(50)).read();
+        assertThat(unsent.body()).contains("\"retry\":1");
+        assertThat(unsent.head()).doesNotContain("close");
+        CompletableFuture.runAsync(() -> first.complete(applied()), node.loop).join();
+
+        // The node cannot tell whether its answer has been read.
+        assertThat(connection.send(EVENTS).read().head()).contains(" 503 ", "connection: close");
+        assertThat(writes).isEmpty();
     }
 
     @Test
