@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While one checkpoint is copied, the writes fill the log's usual limit several times. */
 @Tag("long")
@@ -63,13 +62,29 @@ class BusyRebuildTest {
         writeUntil(() -> false, 10);
 
         assertThat(cluster.history(0).size() - before).isGreaterThan(9_000 / WRITE_MILLIS);
-        assertThat(cluster.drive("a").fileNames())
-                .filteredOn(name -> name.startsWith("log-"))
-                .hasSizeLessThan((int) (2 * SETTINGS.logBytesMax() / SETTINGS.segmentBytes()));
+        for (String node : List.of("a", "b")) {
+            assertThat(cluster.drive(node).fileNames())
+                    .filteredOn(name -> name.startsWith("log-"))
+                    .hasSizeLessThan((int) (2 * SETTINGS.logBytesMax() / SETTINGS.segmentBytes()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void theCopyEndsThoughTheLeadersKeepTakingTurns(long seed) {
+        start(seed, 3);
+        cluster.drive("c").wipe();
+        cluster.start("c");
+
+        for (int turn = 0; turn < 20 && !writeUntil(() -> isCaughtUp("c"), 15); turn++) {
+            cluster.lead(turn % 2 == 0 ? "b" : "a");
+        }
+
+        assertThat(isCaughtUp("c")).isTrue();
+        assertThat(fetchedFiles).hasSize(1);
     }
 
     @Test
-    @ExpectedToFail(value = "only the copy's source keeps the log", withExceptions = AssertionError.class)
     void oneCheckpointIsEnoughThoughTheLeaderChanges() {
         start(1, 3);
         cluster.drive("c").wipe();

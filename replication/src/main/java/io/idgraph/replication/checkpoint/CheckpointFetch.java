@@ -17,6 +17,7 @@ final class CheckpointFetch {
     private final NodeContext context;
     private final int group;
     private final CheckpointOwner owner;
+    private final LeaseRequests leases;
     private final String source;
     private final long minIndex;
     private final long beganAt;
@@ -31,10 +32,12 @@ final class CheckpointFetch {
     private long lastAskedAt;
     private boolean over;
 
-    CheckpointFetch(NodeContext context, int group, CheckpointOwner owner, String source, long minIndex) {
+    CheckpointFetch(
+            NodeContext context, int group, CheckpointOwner owner, LeaseRequests leases, String source, long minIndex) {
         this.context = context;
         this.group = group;
         this.owner = owner;
+        this.leases = leases;
         this.source = source;
         this.minIndex = minIndex;
         beganAt = context.now();
@@ -109,6 +112,7 @@ final class CheckpointFetch {
         }
         awaitingChunk = false;
         offset = chunk.nextOffset();
+        leases.fetched(source, target.position(), chunk.frame().length);
         unwritten = chunk.frame();
         writeNext(target);
     }

@@ -32,6 +32,7 @@ public final class Checkpoints {
     private final GroupStore store;
     private final CheckpointOwner owner;
     private final LogLeases leases;
+    private final LeaseRequests ownLeases;
     private final CheckpointServer server;
 
     private @Nullable CheckpointJob job;
@@ -51,6 +52,7 @@ public final class Checkpoints {
         this.store = store;
         this.owner = owner;
         this.leases = new LogLeases(context);
+        this.ownLeases = new LeaseRequests(context, store);
         this.server = new CheckpointServer(context, store, leases);
     }
 
@@ -249,13 +251,17 @@ public final class Checkpoints {
         if (!isFetching() && context.store().canWrite()) {
             cancelWriting();
             long needed = Math.max(minIndex, Math.max(store.log().baseIndex(), store.checkpointIndex()));
-            fetch = new CheckpointFetch(context, store.id(), owner, source, needed);
+            fetch = new CheckpointFetch(context, store.id(), owner, ownLeases, source, needed);
             fetch.askNext();
         }
     }
 
     public void serve(String node, FetchCheckpoint request) {
-        server.serve(node, request, job == null ? null : job.writer());
+        if (request.isLease()) {
+            leases.renew(node, request.minIndex(), request.offset());
+        } else {
+            server.serve(node, request, job == null ? null : job.writer());
+        }
     }
 
     public void received(String node, CheckpointChunk chunk) {
@@ -264,7 +270,7 @@ public final class Checkpoints {
         }
     }
 
-    public void heartbeat() {
+    public void heartbeat(boolean isCaughtUp) {
         if (ownLogWeight() > seenWeight) {
             grewAtMillis = context.now();
         }
@@ -274,6 +280,10 @@ public final class Checkpoints {
         if (fetch != null) {
             fetch.heartbeat();
         }
+        if (isCaughtUp && !isFetching()) {
+            ownLeases.end();
+        }
+        ownLeases.heartbeat(owner.leader());
     }
 
     public void cancelWriting() {

@@ -137,7 +137,16 @@ public sealed interface Message {
             implements Message {}
 
     /** Asks for one frame of a checkpoint. Offset zero opens any checkpoint from {@code minIndex} on. */
-    record FetchCheckpoint(long minIndex, long fileId, long offset) implements Message {}
+    record FetchCheckpoint(long minIndex, long fileId, long offset) implements Message {
+        /** Asks only that the log after the index be kept. It names no file, so earlier releases ignore it. */
+        public static FetchCheckpoint lease(long index, long newlyFetchedBytes) {
+            return new FetchCheckpoint(index, 0, Math.max(1, newlyFetchedBytes));
+        }
+
+        public boolean isLease() {
+            return fileId == 0 && offset > 0;
+        }
+    }
 
     record CheckpointChunk(long fileId, long offset, long nextOffset, byte[] frame) implements Message {}
 }

@@ -164,7 +164,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             return;
         }
         admission.heartbeat();
-        checkpoints.heartbeat();
+        checkpoints.heartbeat(group.isCaughtUp());
         tail.heartbeat();
         applier.wake();
         if (raft != null && raft.isLeader() && isSuperseded()) {
