@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the control leader decides when it is new, and when a move gets nowhere though every node reports. */
 @Tag("long")
@@ -100,7 +99,6 @@ class MovesUnderFaultsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each control leader times a node's silence afresh", withExceptions = AssertionError.class)
     void andEndsMeanwhile() {
         assertWhileLeadersTakeTurns(cluster -> cluster.replicas("n0").groups().stream()
                 .noneMatch(group -> group.id() != 0 && group.members().contains("n2")));

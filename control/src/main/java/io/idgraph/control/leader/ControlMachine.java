@@ -33,6 +33,7 @@ public final class ControlMachine implements StateMachine {
     private final Supplier<@Nullable RestorePlan> plan;
     private final Consumer<Coordinator> onElected;
 
+    private final Outages outages;
     private ByteWriter restored = new ByteWriter();
     private boolean hasFirstPiece;
     private Catalog catalog = new Catalog();
@@ -53,6 +54,7 @@ public final class ControlMachine implements StateMachine {
         this.nodesCopy = nodesCopy;
         this.plan = plan;
         this.onElected = onElected;
+        outages = new Outages(settings);
     }
 
     static byte[] entryOf(List<Change> changes) {
@@ -136,7 +138,7 @@ public final class ControlMachine implements StateMachine {
         close();
         if (leading) {
             moves = moves.next();
-            coordinator = new Coordinator(loop, settings, Objects.requireNonNull(group), catalog, moves);
+            coordinator = new Coordinator(loop, settings, Objects.requireNonNull(group), catalog, moves, outages);
             onElected.accept(coordinator);
         }
     }

@@ -72,13 +72,13 @@ public final class Coordinator {
     private LeaderRoster roster = LeaderRoster.NONE;
     private long nextRoster = Long.MIN_VALUE;
 
-    Coordinator(Loop loop, ControlSettings settings, Group group, Catalog catalog, MoveWatch moves) {
+    Coordinator(Loop loop, ControlSettings settings, Group group, Catalog catalog, MoveWatch moves, Outages outages) {
         this.moves = moves;
         this.loop = loop;
         this.settings = settings;
         this.group = group;
         this.catalog = catalog;
-        reports = new Reports(settings, catalog, loop.millis());
+        reports = new Reports(settings, catalog, outages, loop.millis());
         // Rates need two load reports from every node. A new cluster has none to wait for.
         nextBalance = loop.millis()
                 + (catalog.tenants().isEmpty() ? 2 * settings.heartbeatMillis() : 3 * settings.balanceMillis());

@@ -27,13 +27,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The newest heartbeat of each node, and so the failure detector. It is never logged: a new leader starts afresh. */
+/** The newest heartbeat of each node, and so the failure detector. It is never logged. */
 final class Reports {
     private static final int BEATS_MISSED_WHEN_LATE = 4;
     private static final int BEATS_MISSED_WHEN_DOWN = 20;
 
     private final ControlSettings settings;
     private final Catalog catalog;
+    private final Outages outages;
     private final Loads loads;
     private final Efforts efforts = new Efforts();
 
@@ -47,7 +48,8 @@ final class Reports {
     private long listeningSince;
     private long lastAwake;
 
-    Reports(ControlSettings settings, Catalog catalog, long now) {
+    Reports(ControlSettings settings, Catalog catalog, Outages outages, long now) {
+        this.outages = outages;
         this.settings = settings;
         this.catalog = catalog;
         loads = new Loads(catalog);
@@ -58,6 +60,7 @@ final class Reports {
     /** @param isInStep whether the node's copy of the catalog is from this history, so that it has nothing untold */
     void take(Report report, boolean isInStep, long now) {
         heard.putLast(report.info().id(), new Heard(report.withLoad(null), isInStep, now));
+        outages.noteHeard(report.info().id());
         if (report.hasFailedDisk()) {
             diskFailedSince.putIfAbsent(report.info().id(), now);
         } else {
@@ -90,6 +93,7 @@ final class Reports {
     void stillListening(long now) {
         if (now - lastAwake > lateAfterMillis()) {
             listeningSince = now;
+            outages.forget();
         }
         lastAwake = now;
     }
@@ -188,10 +192,11 @@ final class Reports {
         if (silence <= lateAfterMillis()) {
             return Health.UNHEARD;
         }
-        if (silence >= settings.rebuildAfterMillis()) {
+        boolean isDown = silence > BEATS_MISSED_WHEN_DOWN * beatMillis();
+        if ((isDown ? outages.noteDown(node, now - silence, now) : silence) >= settings.rebuildAfterMillis()) {
             return Health.GONE;
         }
-        return silence > BEATS_MISSED_WHEN_DOWN * beatMillis() ? Health.DOWN : Health.LATE;
+        return isDown ? Health.DOWN : Health.LATE;
     }
 
     /** A node's loops share its disk, and one without writes does not notice a failure. */
