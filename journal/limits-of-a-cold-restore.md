@@ -34,3 +34,15 @@ second control entry for every tenant.
 It waits for a stalled shard that the directory does not connect with its tenants (`LostShardTest`), since the directory
 lags moves, and that shard may have the true home. It waits for a silent archive (`OpenRecoveryIssuesTest`), which may
 have erasures that the shards lack. Both waits are listed as problems, and `accept-loss` or `backup off` ends them.
+
+## Verdicts of a second model
+
+| Limit | Verdict |
+|---|---|
+| An erased person, a revoked key, later nodes | They stand. A machine that has not rebooted knows that its log went further, but not with what |
+| Positions come again | It stands for their order. It does not for their reuse, since a random leap gives equal histories different results. That would only make reuse unlikely, and spend the range below 2^53 |
+| Nodes that were given up | It stands for nodes that are cut off. Those that meet their heir can tell, and go on by choice, because it may be a drill |
+| A creation that was cut short | Refuted as a limit. If a `PUT` were answered only once the directory has recorded its home, a tenant without that record in a current directory would have had no acknowledged call. It stands if the directory went back too |
+| Disks from the middle of a recovery | Refuted as a limit. The old records are an exact prefix, which is all that is promised after such a loss. Freeing them is a choice for memory and erasure |
+| A silent archive | It stands |
+| A stalled shard | It stands if the directory went back. A current one could list every shard that it has wanted for a tenant, and the census would need only those. Not built |
