@@ -12,5 +12,5 @@
   behind the request. So an admin's change now waits a millisecond for one more look at the socket, and its time is over once its client has gone. That costs clients which close their side and still wait: they get 503.
 - **A wrong turn:** for a while the manual promised the order only with `sent_at`. That was no fix, and the promise is as it was.
 - **Still open:** an undated call that is held up apart from its connection's end, or whose client keeps it open. Take a `PUT` sent at second 0 and held up for two, and the same one sent at second 2, with another
-  at second 1. The nodes get the same bytes at the same times, and the right results differ. The clients do not date links, since that takes a round trip for each batch.
-- **Tests:** `LatePolicyTest`, `GivenUpCallsTest`, `PausedNodeTest`. `ExpiringCallsTest.soDoLinks` and `GivenUpCallsTest.norIsOneThatWasHeldUpWithoutADate` are expected to fail.
+  at second 1. The nodes get the same bytes at the same times, and the right results differ.
+- **Tests:** `LatePolicyTest`, `GivenUpCallsTest`, `PausedNodeTest`. `GivenUpCallsTest.norIsOneThatWasHeldUpWithoutADate` is expected to fail.

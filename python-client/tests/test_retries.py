@@ -30,8 +30,24 @@ def test_retry_after_is_obeyed(stubs: Stubs, clock: Clock, reply: Reply) -> None
     stub, start = stubs(first(reply)), clock.now()
     assert Client(stub.url, "key").tenant("shop").send([link(1)])[0].saved
     assert 3 <= clock.now() - start < 4
-    assert stub.seen[0] == stub.seen[1]
-    assert "sent_at" not in stub.seen[0].query
+    assert (stub.seen[0].path, stub.seen[0].body) == (stub.seen[1].path, stub.seen[1].body)
+
+
+def test_links_are_dated_by_a_time_that_is_kept_for_a_while(stubs: Stubs, clock: Clock) -> None:
+    stub = stubs(saved)
+    shop = Client(stub.url, "key").tenant("shop")
+    for _ in range(3):
+        shop.send([link(1)])
+        stub.fixed["/v1/key"] = {"now": 7}
+        clock.sleep(3)
+    assert [int(seen.query["sent_at"]) for seen in stub.seen] == [NOW, NOW + 3000, 7]
+
+
+def test_but_not_through_a_proxy_that_takes_only_events(stubs: Stubs) -> None:
+    stub = stubs(first(Reply("no", 403)))
+    del stub.fixed["/v1/key"]
+    assert Client(stub.url, "key").tenant("shop").send([link(1)])[0].saved
+    assert stub.seen[1].query == {}
 
 
 def test_only_the_unsaved_rest_of_a_tenant_is_sent_again(stubs: Stubs) -> None:

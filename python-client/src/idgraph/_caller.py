@@ -19,14 +19,18 @@ FIRST_BACKOFF_SECONDS = 0.025
 BACKOFF_SECONDS_MAX = 2.0
 FIRST_LOOKUP_SECONDS = 0.5
 OTHER_CLOCK_SECONDS = 2.0
+# Short, since links fail while their dates are too old, as after a jump of either clock.
+CLOCK_KEPT_SECONDS = 5.0
 # A node gives up a call 7 seconds after its `sent_at`.
 EXPIRY_SECONDS = 8.0
 SLOWEST_BYTES_PER_SECOND = 32 << 10
 
 
 class Kind(Enum):
-    # A late copy is harmless, as of links.
+    # A late copy is harmless.
     PLAIN = auto()
+    # They are dated, but nobody waits for them to expire.
+    LINKS = auto()
     # It leaves a silent or failing node early.
     LOOKUP = auto()
     # A late copy could undo a later call, so it is dated. After a repeat has been saved it does nothing.
@@ -61,12 +65,19 @@ def sleep_until(moment: float) -> None:
         sleep(seconds)
 
 
+def _transfer(request: Request[T], seconds: float) -> float:
+    """A long body is dated for when it will have arrived, or on a slow line it would always be too late."""
+    return min(len(request.body) // SLOWEST_BYTES_PER_SECOND, seconds)
+
+
 class Caller:
     def __init__(self, router: Router, timeout: float, retry_for: float) -> None:
         self.router = router
         self.timeout = timeout
         self.retry_for = retry_for
         self._abandoned_until = 0.0
+        # The time that each node last told, and when it did.
+        self._told: dict[str, tuple[int | None, float]] = {}
 
     def call(self, call: Call[T]) -> Answer[T]:
         """A dated call fails only once none of its attempts can come after whatever the program does next."""
@@ -103,6 +114,8 @@ class Caller:
             try:
                 if call.kind in (Kind.PLAIN, Kind.LOOKUP):
                     return self.router.send(nodes[0], call.request, seconds)
+                if call.kind is Kind.LINKS:
+                    return self._attempt_links(nodes[0], call.request, seconds)
                 return self._attempt_dated(nodes, call, seconds)
             except IdgraphError as error:
                 if not error.temporary or error.code == call.handles:
@@ -125,12 +138,25 @@ class Caller:
                 raise reported
             sleep(pause)
 
+    def _attempt_links(self, node: str, request: Request[T], seconds: float) -> Answer[T]:
+        """A proxy that lets only events through gets them undated."""
+        end = monotonic() + seconds
+        if node not in self._told or monotonic() - self._told[node][1] > CLOCK_KEPT_SECONDS:
+            try:
+                self._told[node] = self.router.send(node, _CLOCK, seconds).value.now, monotonic()
+            except IdgraphError as error:
+                if blames_node(error):
+                    raise
+                self._told[node] = None, monotonic()
+        then, heard = self._told[node]
+        sent_at = None if then is None else then + int(1000 * (monotonic() - heard + _transfer(request, seconds)))
+        return self._send_dated(node, request, sent_at, max(0.001, end - monotonic()))
+
     def _attempt_dated(self, nodes: Sequence[str], call: Call[T], seconds: float) -> Answer[T]:
         """An attempt can lie in a paused node's socket, so it names the cluster's time and expires."""
         sleep_until(self._abandoned_until)
         node, now = self._cluster_time(nodes, seconds)
-        # A long body is dated for when it will have arrived, or on a slow line it would always be too late.
-        transfer = min(len(call.request.body) // SLOWEST_BYTES_PER_SECOND, seconds)
+        transfer = _transfer(call.request, seconds)
         sent_at = None if now is None else now + int(1000 * transfer)
         before = call.in_doubt_until
         call.in_doubt_until = max(before, monotonic() + transfer + EXPIRY_SECONDS)

@@ -103,7 +103,7 @@ class Writer:
             b"".join([part.lines() for part in parts]),
         )
         ops = {event.op for part in parts for event, _ in part.events}
-        kind = Kind.PLAIN if ops == {"link"} else Kind.DECISIONS
+        kind = Kind.LINKS if ops == {"link"} else Kind.DECISIONS
         return Call(request, kind, way, handles="over_quota", blamed=first.blamed)
 
     def _answered(self, part: Part, results: list[Result], answer: Answer[list[Result]]) -> None:

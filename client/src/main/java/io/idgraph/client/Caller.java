@@ -30,6 +30,8 @@ final class Caller {
     private final Http http;
     private final Router router;
     private final RetryPolicy policy;
+    private final NodeClocks clocks = new NodeClocks();
+
     /** Bodies that came too slowly take turns, since together they may stay too slow for ever. */
     private final Semaphore slowUploads = new Semaphore(1, true);
 
@@ -169,9 +171,37 @@ final class Caller {
                 .plus(upload)
                 .orSooner(call.deadline())
                 .plus(call.request().longPoll());
-        return call.expires()
-                ? attemptExpiring(node, call, end, upload, doubt)
+        if (call.expires()) {
+            return attemptExpiring(node, call, end, upload, doubt);
+        }
+        return call.request().postsEvents()
+                ? attemptLinks(node, call, end, upload)
                 : send(node, call.requestUntil(end).takingLonger(upload), call, end);
+    }
+
+    /** They expire too, but nobody waits for that. A proxy that lets only events through gets them undated. */
+    private <T> Http.Answer<T> attemptLinks(URI node, RoutedCall<T> call, Deadline end, Duration upload) {
+        if (!clocks.knows(node)) {
+            Http.Answer<byte[]> told = askTime(node, end);
+            if (told.failure() != null && told.failure().blamesNode()) {
+                return Http.Answer.failed(told.failure(), told.retryAfter());
+            }
+            clocks.told(node, told.body() == null ? OptionalLong.empty() : NodeTime.millisIn(told.body()));
+        }
+        Request request = call.requestUntil(end).takingLonger(upload);
+        return send(node, dated(request, clocks.nowAt(node), transferOf(request, end)), call, end);
+    }
+
+    /** A long body is dated for when it will have arrived, or on a slow line it would always be too late. */
+    private static Request dated(Request request, OptionalLong now, Duration transfer) {
+        return now.isEmpty() || request.saysWhenSent()
+                ? request
+                : request.with("sent_at", now.getAsLong() + transfer.toMillis());
+    }
+
+    private static Duration transferOf(Request request, Deadline end) {
+        return Collections.min(
+                List.of(Http.slowestTransferOf(request.body().length), Duration.ofNanos(Math.max(0, end.nanosLeft()))));
     }
 
     /**
@@ -188,14 +218,9 @@ final class Caller {
         if (time.millis().isEmpty()) {
             time = timeOfAnother(call.way(), Set.of(first), end).orElse(time);
         }
-        // A long body is dated for when it will have arrived, or on a slow line it would always be too late.
-        Duration transfer = Collections.min(List.of(
-                Http.slowestTransferOf(call.request().body().length), Duration.ofNanos(Math.max(0, end.nanosLeft()))));
+        Duration transfer = transferOf(call.request(), end);
         Request undated = call.requestUntil(end).takingLonger(upload);
-        Request request = undated;
-        if (time.millis().isPresent() && !request.saysWhenSent()) {
-            request = request.with("sent_at", time.millis().getAsLong() + transfer.toMillis());
-        }
+        Request request = dated(undated, time.millis(), transfer);
         Deadline expiry = Deadline.in(EXPIRY).plus(transfer);
         lastExpiry.accumulateAndGet(expiry, Deadline::orLater);
         Deadline before = doubt.end;

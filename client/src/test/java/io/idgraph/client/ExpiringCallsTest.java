@@ -12,13 +12,13 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's decision that the client has given up must not be saved after the next one. */
 class ExpiringCallsTest {
     private static final String KEY = "/v1/key";
     private static final String EVENTS = "/v1/tenants/shop/events";
     private static final Event BLOCK = Event.block("b", "device:kiosk").at(1);
+    private static final Event LINK = Event.link(1, "cookie:c");
     private static final Request ACROSS = Request.of("POST", "v1", "events").withJson(List.of(BLOCK));
 
     @AutoClose
@@ -28,6 +28,8 @@ class ExpiringCallsTest {
     private final FakeNode withoutTime = new FakeNode();
 
     ExpiringCallsTest() {
+        node.isAskedTheTime = true;
+        withoutTime.isAskedTheTime = true;
         node.behaviour = call -> call.target().equals(KEY) ? Reply.ok("{'now':5}") : Reply.applied(call);
         withoutTime.behaviour = call -> call.target().equals(KEY) ? Reply.ok("{}") : Reply.applied(call);
     }
@@ -52,11 +54,30 @@ class ExpiringCallsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a date would cost each batch a round trip", withExceptions = AssertionError.class)
     void soDoLinks() {
-        node.client().build().tenant("shop").send(List.of(Event.link(1, "cookie:c")));
+        IdgraphClient client = node.client().build();
+        long began = System.nanoTime();
 
-        assertThat(node.targets()).endsWith(EVENTS + "?sent_at=5");
+        client.tenant("shop").send(List.of(LINK));
+        client.tenant("shop").writer().add(LINK).join();
+        client.writer().add("shop", LINK).join();
+
+        Duration took = Duration.ofNanos(System.nanoTime() - began);
+        assertThat(node.targets())
+                .filteredOn(target -> !target.equals(KEY))
+                .map(target -> Long.parseLong(target.replaceAll(".*sent_at=", "")))
+                .hasSize(3)
+                .allSatisfy(sentAt -> assertThat(sentAt).isBetween(5L, 5 + took.toMillis()));
+        assertThat(node.targets().stream().filter(KEY::equals).count()).isBetween(1L, 1 + took.toSeconds() / 5);
+    }
+
+    @Test
+    void butNotThroughAProxyThatTakesOnlyEvents() {
+        node.behaviour = call -> call.target().equals(KEY) ? new Reply(403, "no", "0", false) : Reply.applied(call);
+
+        node.client().build().tenant("shop").send(List.of(LINK));
+
+        assertThat(node.targets()).containsExactly(KEY, EVENTS);
     }
 
     @Test

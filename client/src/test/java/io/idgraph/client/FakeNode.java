@@ -62,6 +62,10 @@ final class FakeNode implements AutoCloseable {
 
     final List<Call> calls = new CopyOnWriteArrayList<>();
     volatile Behaviour behaviour = Reply::applied;
+
+    /** Otherwise the node has no time, and those questions are not among its calls. */
+    volatile boolean isAskedTheTime;
+
     volatile int bytesPerSecond = Integer.MAX_VALUE;
     volatile int stallsAfterBytes = Integer.MAX_VALUE;
 
@@ -102,8 +106,11 @@ final class FakeNode implements AutoCloseable {
             Call call = new Call(
                     exchange.getRequestURI().toString(),
                     new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-            calls.add(call);
-            Reply reply = behaviour.answer(call);
+            Reply reply = Reply.ok("{}");
+            if (isAskedTheTime || !call.target().equals(NodeTime.REQUEST.target())) {
+                calls.add(call);
+                reply = behaviour.answer(call);
+            }
             byte[] body = reply.body().getBytes(UTF_8);
             exchange.getResponseHeaders().add("Retry-After", reply.retryAfter());
             exchange.sendResponseHeaders(reply.status(), body.length + (reply.cutShort() ? 1 : 0));

@@ -187,6 +187,7 @@ class IdgraphClientTest {
 
     @Test
     void aChangeWithNoAnswerSaysWhenItWasSentAndIsNotRepeatedUntilItHasExpired() {
+        seed.isAskedTheTime = true;
         seed.behaviour = call -> switch (seed.calls.size()) {
             case 1, 3 -> Reply.ok("{'now':" + seed.calls.size() + "}");
             case 2 -> new Reply(504, "<html>proxy</html>", "0", false);
@@ -202,20 +203,20 @@ class IdgraphClientTest {
     }
 
     @Test
-    void soDoesADecisionButNotALink() {
+    void soDoesADecision() {
+        seed.isAskedTheTime = true;
         seed.behaviour = call -> call.target().equals("/v1/key") ? Reply.ok("{'now':5}") : Reply.applied(call);
         Tenant tenant = seed.client().timeout(Duration.ofMinutes(1)).build().tenant("shop");
         Event block = Event.block("b", "device:kiosk").at(1);
 
         tenant.send(List.of(block));
         tenant.call(Request.of("POST", "events").withJson(List.of(block)));
-        tenant.send(ONE_LINK);
         tenant.send(Collections.nCopies(5_000, block));
 
         String expiring = EVENTS + "?sent_at=5";
         String onceItHasArrived = EVENTS + "?sent_at=9005";
         assertThat(seed.targets())
-                .containsExactly("/v1/key", expiring, "/v1/key", expiring, EVENTS, "/v1/key", onceItHasArrived);
+                .containsExactly("/v1/key", expiring, "/v1/key", expiring, "/v1/key", onceItHasArrived);
     }
 
     @Test

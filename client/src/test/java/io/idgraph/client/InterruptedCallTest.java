@@ -16,6 +16,7 @@ class InterruptedCallTest {
         try (FakeNode node = new FakeNode()) {
             Thread caller = Thread.currentThread();
             AtomicBoolean isFirst = new AtomicBoolean(true);
+            node.isAskedTheTime = true;
             node.behaviour = call -> {
                 if (call.target().contains("sent_at") && isFirst.getAndSet(false)) {
                     caller.interrupt();
