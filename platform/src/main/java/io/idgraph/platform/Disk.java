@@ -70,7 +70,7 @@ public interface Disk {
     /** All zeros if there is none. */
     byte[] lastNote();
 
-    /** @param isInUse whether a process had that directory open */
+    /** It is in use if a process had its directory open. */
     record OtherNote(byte[] bytes, boolean isInUse) {}
 
     /** Those of the machine's other directories that were in use, or newer than this one's, when it was opened. */
