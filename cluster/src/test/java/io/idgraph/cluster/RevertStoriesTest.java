@@ -186,6 +186,18 @@ class RevertStoriesTest extends RevertStory {
         checkThatTwoSharedBrowsersPartThem();
     }
 
+    @Test
+    void soIsOneWhoseWrongPairWasUnlinkedByHand() {
+        adaIsIntroduced();
+        long from = graph.link(BAD, ADA, HERS);
+        graph.decide(GOOD, Op.UNLINK, ADA, HERS);
+
+        revertFrom(from);
+        bothUseASecondBrowser();
+
+        checkThatTwoSharedBrowsersPartThem();
+    }
+
     private void bothUseASecondBrowser() {
         graph.link(GOOD, HERS, "cookie:c2");
         graph.link(GOOD, ADA, "cookie:c2");

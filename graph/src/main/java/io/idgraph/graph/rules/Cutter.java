@@ -133,7 +133,7 @@ final class Cutter {
         if (claim != null && !claim.isHeld()) {
             removeEdge(a, b);
         }
-        if (claim != null && id.says(Was.INTRODUCED) && Joiner.areMatched(a, b)) {
+        if (id.says(Was.INTRODUCED) && a.exists() && b.exists() && Joiner.areMatched(a, b)) {
             reintroduce(a);
             reintroduce(b);
         }

@@ -67,8 +67,13 @@ public final class RecentLinks {
         }
         long hash = hashOf(event);
         int lane = (int) hash & (places.length - 1);
-        int beforeGrowth = lane & (Math.max(LANES_MIN, places.length / 2) - 1);
-        return countIn(lane, hash) > 1 || (beforeGrowth != lane && countIn(beforeGrowth, hash) > 0);
+        int count = countIn(lane, hash);
+        // It stays in the lane that it had before the tenant grew.
+        while (count < 2 && lane >= LANES_MIN) {
+            lane -= Integer.highestOneBit(lane);
+            count += countIn(lane, hash);
+        }
+        return count > 1;
     }
 
     long bytes() {

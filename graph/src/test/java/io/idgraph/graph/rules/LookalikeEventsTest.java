@@ -75,6 +75,17 @@ class LookalikeEventsTest {
         checkResendAfter(5_000);
     }
 
+    @Test
+    void norDoesOneThatComesAgainAfterTheTenantHasGrownFourfold() {
+        List<String[]> pairs = IntStream.range(0, 20)
+                .mapToObj(i -> new String[] {"login:u" + i, "cookie:c" + i})
+                .toList();
+        pairs.forEach(pair -> tenant.apply(event(Op.LINK, "l", NOW, pair), event(Op.UNLINK, "u", NOW + 1, pair)));
+        IntStream.range(0, 33_000).forEach(i -> tenant.apply(link(NOW, "cookie:imported" + i)));
+
+        assertThat(pairs).allMatch(pair -> tenant.status(event(Op.LINK, "l", NOW + 2, pair)) == Status.STALE);
+    }
+
     private void checkResendAfter(int others) {
         tenant.apply(event(Op.LINK, "first", NOW - 1, PAIR), event(Op.LINK, "repeat", NOW, PAIR));
         IntStream.range(0, others).forEach(i -> tenant.apply(event(Op.LINK, "other-" + i, NOW, PAIR)));

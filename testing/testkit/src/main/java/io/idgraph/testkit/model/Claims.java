@@ -129,13 +129,15 @@ final class Claims {
         long date = Math.max(last.date(), ts < FIRST_DATE ? mark : ts);
         boolean doubted = !reverts && (unlink.saysItWas("doubted") || (claim == null && last.doubted()));
         retractions.put(keys, new Retraction(mark, date, last.counted() || (claim != null && !reverts), doubted));
+        if (unlink.saysItWas("introduced")
+                && profiles.find(keys.stronger()) != null
+                && profiles.find(keys.weaker()) != null) {
+            claimOf(keys, mark).restoreIntroduction();
+        }
         if (claim == null) {
             return Stream.empty();
         }
         delete(claim);
-        if (unlink.saysItWas("introduced")) {
-            claim.restoreIntroduction();
-        }
         if (reverts && !last.counted()) {
             claim.first.uncountPartner(claim.second);
             claim.second.uncountPartner(claim.first);
