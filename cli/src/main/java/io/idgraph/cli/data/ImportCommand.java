@@ -218,7 +218,12 @@ public final class ImportCommand implements Callable<Integer> {
     private List<FileCheck> checksFor(String name, @Nullable CsvHeader header, ImportTenants tenants) {
         Fields fields = header == null ? new Fields.InJson(accepted) : header;
         return List.of(new AllChecks(
-                name, fields, newEmails ? null : tenants.known(name), roundIds, () -> tenants.remarkOnce(PARTIAL)));
+                name,
+                fields,
+                newEmails ? null : tenants.known(name),
+                () -> tenants.confirmsEmails(name),
+                roundIds,
+                () -> tenants.remarkOnce(PARTIAL)));
     }
 
     private int rehearse(PartRows rows, EventFormat eventFormat, ImportTenants tenants) throws IOException {

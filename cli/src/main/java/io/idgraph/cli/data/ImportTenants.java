@@ -34,6 +34,7 @@ final class ImportTenants {
     private final Terminal terminal;
     private final boolean isDryRun;
     private final Map<String, Spelling> spellings = new HashMap<>();
+    private final Map<String, Boolean> confirmsEmails = new HashMap<>();
     private final Set<String> named = new HashSet<>();
     private final Set<String> remarked = ConcurrentHashMap.newKeySet();
     private final Map<String, Boolean> hasIdentifiers = new ConcurrentHashMap<>();
@@ -110,6 +111,20 @@ final class ImportTenants {
             } catch (IdgraphException e) {
                 goOnWithout(e, "Phones are checked and repaired without the tenant's region, which cannot be read");
                 return new Spelling(null, false);
+            }
+        });
+    }
+
+    /** A policy that cannot be read is taken for the default. This changes no event, so an outage is left to the sending. */
+    boolean confirmsEmails(String name) {
+        return confirmsEmails.computeIfAbsent(name, _ -> {
+            try {
+                return client().tenant(name)
+                        .call(Request.get())
+                        .path("confirm_emails")
+                        .asBoolean(true);
+            } catch (IdgraphException unreadable) {
+                return true;
             }
         });
     }

@@ -2,16 +2,24 @@ package io.idgraph.connectors.file;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of one tenant's rows, which are the same for every format. */
 public final class AllChecks implements FileCheck {
     private final List<FileCheck> checks = new ArrayList<>();
+    private final BooleanSupplier confirmsEmails;
     private final Runnable ifPartial;
 
     /** @param known null if the file's IDs are not to be compared with the tenant's */
     public AllChecks(
-            String tenant, Fields fields, LoginSample.@Nullable Known known, boolean areIdsWhole, Runnable ifPartial) {
+            String tenant,
+            Fields fields,
+            LoginSample.@Nullable Known known,
+            BooleanSupplier confirmsEmails,
+            boolean areIdsWhole,
+            Runnable ifPartial) {
+        this.confirmsEmails = confirmsEmails;
         this.ifPartial = ifPartial;
         checks.addAll(List.of(
                 new SharedValues(fields), new StaffLogins(fields), new Brands(tenant), new PersonalNames(fields)));
@@ -25,7 +33,10 @@ public final class AllChecks implements FileCheck {
 
     @Override
     public void look(Row row, Person person) {
-        checks.forEach(check -> check.look(row, person));
+        Row judged = row instanceof Row.Json json && !json.isConfirmed() && !confirmsEmails.getAsBoolean()
+                ? json.takenAsConfirmed()
+                : row;
+        checks.forEach(check -> check.look(judged, person));
     }
 
     @Override

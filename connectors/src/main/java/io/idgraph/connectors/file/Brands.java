@@ -19,6 +19,9 @@ final class Brands implements FileCheck {
     private static final int SAMPLE_MAX = 50_000;
     private static final int SIGHTINGS_PER_ID_MAX = 8;
 
+    /** In Segment's events it is a product's, and a shop may sell its own label among others. */
+    private static final String PRODUCT_BRAND = "properties.brand";
+
     private final String tenant;
     private final Set<String> namingTenant = new HashSet<>();
     private final Map<String, String> otherNames = new HashMap<>();
@@ -80,7 +83,9 @@ final class Brands implements FileCheck {
         samples.forEach(sample -> all.putAll(sample.kept()));
         Map<String, String> signs = new TreeMap<>(BrandSigns.byColumn(all));
         otherNames.forEach((column, other) -> {
-            if (namingTenant.contains(column) && KnownColumns.usuallyNamesBrand(column)) {
+            if (namingTenant.contains(column)
+                    && KnownColumns.usuallyNamesBrand(column)
+                    && !column.equals(PRODUCT_BRAND)) {
                 signs.put(column, "some rows name \"%s\", and others \"%s\"".formatted(tenant, other));
             }
         });

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventJson;
+import io.idgraph.graph.identifier.ContactFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Repairs the identifiers in a JSON event. The rest keeps its text: written anew, a number or a string could change. */
 final class JsonEvents {
     private static final String EXTERNAL = "external";
-    private static final Map<String, String> SEGMENT_TYPES = Map.of(
+    private static final Map<String, String> REPAIRED_TYPES = Map.of(
             "/userid",
             "login",
             "/traits/email",
@@ -43,6 +44,9 @@ final class JsonEvents {
             "cookie",
             "/previousid",
             "cookie");
+
+    /** Nodes read more places than are repaired. To repair those too would give an old file new identifiers. */
+    private static final Map<String, String> READ_TYPES = readTypes();
 
     private static final String NATIVE_PLACE = "/identifiers/";
     private static final int DEPTH_MAX = 4;
@@ -158,9 +162,20 @@ final class JsonEvents {
         return KnownColumns.namesTenant(field.startsWith("context.") ? field.substring("context.".length()) : field);
     }
 
+    private static Map<String, String> readTypes() {
+        Map<String, String> types = new HashMap<>(REPAIRED_TYPES);
+        REPAIRED_TYPES.forEach((place, type) -> Map.of("email", ContactFields.EMAILS, "phone", ContactFields.PHONES)
+                .getOrDefault(type, List.of())
+                .forEach(name -> types.put(place.replace(type, name), type)));
+        return types;
+    }
+
     private static @Nullable String segmentTypeOf(Value value) {
-        return SEGMENT_TYPES.get(
-                value.place().toLowerCase(Locale.ROOT).replace("_", "").replace("$", ""));
+        return READ_TYPES.get(foldedPlaceOf(value).replace("-", "").replace(" ", ""));
+    }
+
+    private static String foldedPlaceOf(Value value) {
+        return value.place().toLowerCase(Locale.ROOT).replace("_", "").replace("$", "");
     }
 
     /** What makes an identifier of the value's text, or null if the event does not link it. */
@@ -195,7 +210,7 @@ final class JsonEvents {
 
     private @Nullable String repairOf(Value value, Repairs repairs) {
         if (format == EventFormat.SEGMENT) {
-            String type = segmentTypeOf(value);
+            String type = REPAIRED_TYPES.get(foldedPlaceOf(value));
             return type == null ? null : repairOf(type, value.text(), repairs);
         }
         int colon = value.text().indexOf(':');

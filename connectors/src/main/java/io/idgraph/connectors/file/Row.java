@@ -38,7 +38,11 @@ public sealed interface Row {
             List<String> identifiers,
             boolean isConfirmed,
             Map<String, String> brands)
-            implements Row {}
+            implements Row {
+        Json takenAsConfirmed() {
+            return new Json(line, tenant, event, identifiers, true, brands);
+        }
+    }
 
     record Unusable(long line, String code, String reason) implements Row {
         Unusable(long line, String reason) {

@@ -174,6 +174,24 @@ class SameVerdictTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"'emailAddress':'p%d@x.org'", "'E-Mail':'p%d@x.org'", "'mobile_phone':'+1415867%04d'"})
+    void everyTraitThatNodesReadIsChecked(String trait) throws IOException {
+        String lines = IntStream.range(0, 60)
+                .mapToObj(i -> "{'type':'identify','userId':'clerk','traits':{%s}}".formatted(trait.formatted(i)))
+                .collect(joining("\n"));
+
+        assertThat(objections(lines, Format.SEGMENT, "")).anyMatch(it -> it.contains("staff"));
+    }
+
+    @Test
+    void aShopMaySellItsOwnLabelAmongOthers() throws IOException {
+        String view = "{'type':'track','userId':'u1','properties':{'brand':'%s'}}\n";
+
+        assertThat(objections(view.formatted("Shop") + view.formatted("Lego"), Format.SEGMENT, ""))
+                .isEmpty();
+    }
+
     @Test
     void ordersMayNameTheirRecipientsBesideTheBuyersEmails() throws IOException {
         String orders = csv(
@@ -285,7 +303,8 @@ class SameVerdictTest {
         Fields fields = rows instanceof CsvRows csv ? csv.header() : new Fields.InJson(Set.of());
         LoginSample.Known known =
                 (ids, _) -> ids.stream().map(SameVerdictTest::profileOf).toList();
-        return FileCheck.run(List.of(new AllChecks("shop", fields, known, false, () -> wasPartial = true)), rows);
+        return FileCheck.run(
+                List.of(new AllChecks("shop", fields, known, () -> true, false, () -> wasPartial = true)), rows);
     }
 
     private static Optional<Profile> profileOf(String id) {

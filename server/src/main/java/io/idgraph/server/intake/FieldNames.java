@@ -2,6 +2,7 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.idgraph.graph.identifier.ContactFields;
 import java.util.stream.Stream;
 
 /** Some names of JSON fields, which match in any letter case and with any underscores, dashes, spaces or dollar signs. */
@@ -10,9 +11,8 @@ final class FieldNames {
     static final FieldNames ENVELOPES = new FieldNames(
             "payload", "after", "before", "data", "detail", "message", "body", "records", "fulldocument");
 
-    static final FieldNames EMAILS = new FieldNames("email", "emailaddress");
-    static final FieldNames PHONES =
-            new FieldNames("phone", "phonenumber", "telephone", "mobilephone", "mobilenumber", "cellphone", "mobile");
+    static final FieldNames EMAILS = new FieldNames(ContactFields.EMAILS.toArray(String[]::new));
+    static final FieldNames PHONES = new FieldNames(ContactFields.PHONES.toArray(String[]::new));
 
     /** These may be a second address or an office's number, so they are listed but not read. */
     static final FieldNames OTHER_EMAILS =

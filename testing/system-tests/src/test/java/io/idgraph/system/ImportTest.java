@@ -342,6 +342,16 @@ class ImportTest {
     }
 
     @Test
+    void unconfirmedEmailsShowStaffWhereTheRulesDoNotHoldThem() throws IOException {
+        SharedCluster.newTenant("trusting", Map.of("confirm_emails", false));
+        String sales = IntStream.range(0, 12)
+                .mapToObj("{\"ts\":1,\"identifiers\":[\"login:clerk\",\"email:p%d@x.org\"]}"::formatted)
+                .collect(Collectors.joining("\n"));
+
+        assertThat(importing("trusting", sales).err()).contains("--accept 'login'");
+    }
+
+    @Test
     void takesChangesOfAddressAmongKnownOnesOrOnTheUsersWord() throws IOException {
         Tenant tenant = SharedCluster.newTenant("moved", Map.of());
         importing("moved", customers(0, 30, "old")).succeeded();
