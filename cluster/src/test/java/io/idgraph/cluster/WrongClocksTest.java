@@ -3,10 +3,14 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +83,53 @@ class WrongClocksTest {
                 .as("the log, which is pruned by its dates")
                 .isNotEmpty()
                 .allMatch(object -> object.millis() > earliest);
+    }
+
+    /** Five of eleven can lead the control group and a shard, and nothing tells them that their time is wrong. */
+    @Test
+    void slowClocksThatHearOnlyEachOtherCostNoPositionOfTheWindow() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 1L << 30, 11);
+        var source = new RestoreFixture(cluster);
+        cluster.world.runFor(30_000);
+        TenantEntry shop = source.tenant("shop", 1);
+        List<String> slow = cluster.nodeMachines().stream()
+                .map(Machine::name)
+                .filter(node -> cluster.node(node).replicas().group(ShardEntry.CONTROL_GROUP) != null)
+                
+                .toList();
+        source.archive();
+        cluster.write("n0", shop, link(1, "login:ada")).position(0);
+        cluster.wish(new Change.ReplicasWanted(shop.home(), slow.subList(0, 3)));
+        cluster.world.runFor(20_000);
+        passHours(cluster, 3);
+        source.snapshotAll();
+        passHours(cluster, 6 * 24);
+
+        cluster.nodeMachines().forEach(Machine::kill);
+        slow.forEach(node -> cluster.world.machine(node).jumpWallClock(-FAR_MILLIS));
+        slow.forEach(cluster::start);
+        cluster.world.runFor(30_000);
+        long inWindow = cluster.write(slow.getFirst(), shop, link(2, "login:bob"), link(3, "login:cy"))
+                .position(0);
+        cluster.world.runFor(30_000);
+        cluster.startStoppedWithoutWaiting();
+        slow.forEach(node -> cluster.world.machine(node).jumpWallClock(FAR_MILLIS));
+        passHours(cluster, 0);
+        
+        passHours(cluster, 26);
+
+        RestoreFixture target = source.elsewhere();
+        assertThat(target.export(target.restore(RestoreFixture.one("shop", null, 0))))
+                .hasSize(3);
+        assertThat(target.export(target.restore(RestoreRequest.ofOne(RestoreFixture.URL, "shop", inWindow, "then", 0))))
+                .hasSize(2);
+    }
+
+    private static void passHours(TestCluster cluster, int hours) {
+        cluster.nodeMachines()
+                .forEach(
+                        machine -> machine.jumpWallClock(Duration.ofHours(hours).toMillis()));
+        cluster.world.runFor(90_000);
     }
 
     @Test

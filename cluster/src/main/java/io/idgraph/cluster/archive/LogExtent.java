@@ -39,6 +39,12 @@ public record LogExtent(SortedMap<Integer, Long> objects) {
         return new LogExtent(raised);
     }
 
+    public LogExtent loweredTo(LogExtent other) {
+        SortedMap<Integer, Long> lowered = new TreeMap<>(objects);
+        lowered.replaceAll((shard, count) -> Math.min(count, other.objectsOf(shard)));
+        return new LogExtent(lowered);
+    }
+
     public long objectsOf(int shard) {
         return objects.getOrDefault(shard, 0L);
     }

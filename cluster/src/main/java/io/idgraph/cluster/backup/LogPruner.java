@@ -19,6 +19,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** Deletes what belongs to no single living tenant: the shards' old logs, and the snapshots of tenants that are gone. */
 final class LogPruner {
@@ -37,6 +38,8 @@ final class LogPruner {
     private int deletionsPruned;
     private boolean isAwaited;
 
+    private record Needs(NeededLog ofLaggards, NeededLog ofOthers) {}
+
     LogPruner(BackupContext context, Destination destination, SnapshotSchedule schedule) {
         this.context = context;
         archive = destination.archive();
@@ -54,6 +57,7 @@ final class LogPruner {
         long neededFrom = windowFrom;
         // Tenants that have missed their snapshots, as when they are set aside, keep only their own records.
         Map<Long, Long> laggards = new HashMap<>();
+        var needs = new Needs(new NeededLog(archive, survey.extent()), new NeededLog(archive, survey.extent()));
         for (TenantBackup tenant : schedule.tenants()) {
             SnapshotListing listing = tenant.listing();
             if (listing == null) {
@@ -65,16 +69,19 @@ final class LogPruner {
                     context.directory().censuses().verdictOn(tenant.tenant().id());
             boolean hasGoneBack = verdict != null && !verdict.isSound();
             long ownFrom = hasGoneBack && listing.saved().isEmpty() ? 0 : windowFrom;
-            for (SavedSnapshot snapshot : listing.saved()) {
-                // One that nothing has followed needs no log, and has no value that has been erased.
-                if (home == null || hasGoneBack || home.position() != snapshot.position()) {
-                    ownFrom = Math.min(ownFrom, snapshot.id().begunMillis());
-                }
+            // One that nothing has followed needs no log, and has no value that has been erased.
+            List<SavedSnapshot> followed = listing.saved().stream()
+                    .filter(snapshot -> home == null || hasGoneBack || home.position() != snapshot.position())
+                    .toList();
+            for (SavedSnapshot snapshot : followed) {
+                ownFrom = Math.min(ownFrom, snapshot.id().begunMillis());
             }
             if (ownFrom < windowFrom - retention.periodMillis() - retention.marginMillis()) {
                 laggards.put(tenant.tenant().lineage().id(), ownFrom);
+                needs.ofLaggards().add(followed);
             } else {
                 neededFrom = Math.min(neededFrom, ownFrom);
+                needs.ofOthers().add(followed);
             }
         }
         int deletions = context.directory().deletions().all().size();
@@ -85,7 +92,7 @@ final class LogPruner {
                 || earliest(neededFrom, laggards) >= deletedFor + retention.marginMillis() / 2
                 || deletions != deletionsPruned
                 || (!news.tenants().isEmpty() && context.loop().millis() >= newsAt + retention.marginMillis() / 2)) {
-            prune(neededFrom, laggards, deletions, retention, news);
+            prune(neededFrom, laggards, needs, deletions, retention, news);
         }
     }
 
@@ -106,23 +113,34 @@ final class LogPruner {
 
     /** @param laggards by lineage, from when each needs its own log */
     private void prune(
-            long neededFrom, Map<Long, Long> laggards, int deletions, Retention retention, PruningNews news) {
+            long neededFrom,
+            Map<Long, Long> laggards,
+            Needs needs,
+            int deletions,
+            Retention retention,
+            PruningNews news) {
         newsAt = context.loop().millis();
         nextAt = Long.MAX_VALUE;
         long before = neededFrom - retention.marginMillis();
         long unneededBefore = earliest(neededFrom, laggards) - retention.marginMillis();
+        Predicate<LogObjectName> isExpired =
+                name -> name.millis() < before && !needs.ofOthers().includes(name);
+        Predicate<LogObjectName> isUnneeded = isExpired.and(
+                name -> name.millis() < unneededBefore && !needs.ofLaggards().includes(name));
         var thinning = new Thinning(archive, laggards.keySet());
         var datesLeft = new LongSummaryStatistics();
         CompletableFuture<Void> pass = context.requireInForce(cluster, retention)
                 .thenCompose(_ -> pruneGone(retention))
+                .thenCompose(_ -> needs.ofLaggards().readManifests())
+                .thenCompose(_ -> needs.ofOthers().readManifests())
                 .thenCompose(_ -> LogObjectName.shards(archive, cluster))
                 .thenCompose(shards -> Sweep.over(
                         shards,
                         SHARDS_AT_ONCE,
                         shard -> laggards.isEmpty()
-                                ? pruneLog(shard, before, retention.nowMillis(), datesLeft)
-                                : pruneLog(shard, unneededBefore, retention.nowMillis(), _ -> {})
-                                        .thenCompose(_ -> thinLog(shard, before, thinning, datesLeft))))
+                                ? pruneLog(shard, isExpired, retention.nowMillis(), datesLeft)
+                                : pruneLog(shard, isUnneeded, retention.nowMillis(), _ -> {})
+                                        .thenCompose(_ -> thinLog(shard, isExpired, thinning, datesLeft))))
                 .thenCompose(_ -> news.send(before, datesLeft, laggards.keySet()));
         Futures.whenDone(pass, (_, failure) -> {
             nextAt = context.loop().millis() + (failure == null ? REST_MILLIS : RETRY_MILLIS);
@@ -138,19 +156,21 @@ final class LogPruner {
      * Strictly from the start, since a hole that an interrupted pass left would pass for damage. So old objects can stay
      * behind one that is dated ahead, and {@code datesLeft} hears of all that stay.
      */
-    private CompletableFuture<Void> pruneLog(int shard, long beforeMillis, long nowMillis, LongConsumer datesLeft) {
+    private CompletableFuture<Void> pruneLog(
+            int shard, Predicate<LogObjectName> isExpired, long nowMillis, LongConsumer datesLeft) {
         return LogObjectName.list(archive, cluster, shard).thenCompose(names -> {
             List<LogObjectName> inOrder = inOrder(names);
-            List<LogObjectName> old = expiredAmong(inOrder, beforeMillis, datesLeft);
+            List<LogObjectName> old = expiredAmong(inOrder, isExpired, datesLeft);
             return keepLastNumber(inOrder, old.size(), nowMillis)
                     .thenCompose(_ -> Sweep.over(old, 1, name -> archive.delete(name.text())));
         });
     }
 
-    private CompletableFuture<Void> thinLog(int shard, long beforeMillis, Thinning thinning, LongConsumer datesLeft) {
+    private CompletableFuture<Void> thinLog(
+            int shard, Predicate<LogObjectName> isExpired, Thinning thinning, LongConsumer datesLeft) {
         return LogObjectName.list(archive, cluster, shard)
                 .thenCompose(names -> Sweep.over(
-                        expiredAmong(inOrder(names), beforeMillis, datesLeft),
+                        expiredAmong(inOrder(names), isExpired, datesLeft),
                         1,
                         name -> thinning.apply(name).thenAccept(isThin -> {
                             if (!isThin) {
@@ -166,9 +186,16 @@ final class LogPruner {
     }
 
     private static List<LogObjectName> expiredAmong(
-            List<LogObjectName> inOrder, long beforeMillis, LongConsumer datesLeft) {
-        List<LogObjectName> expired =
-                inOrder.stream().takeWhile(name -> name.millis() < beforeMillis).toList();
+            List<LogObjectName> inOrder, Predicate<LogObjectName> isExpired, LongConsumer datesLeft) {
+        // The object that keeps the last pruned number has the date of the next, and stays with it.
+        long nextMillis = inOrder.stream()
+                .dropWhile(isExpired)
+                .mapToLong(LogObjectName::millis)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        List<LogObjectName> expired = inOrder.stream()
+                .takeWhile(isExpired.and(name -> name.millis() != nextMillis))
+                .toList();
         inOrder.stream().skip(expired.size()).mapToLong(LogObjectName::millis).forEach(datesLeft);
         return expired;
     }

@@ -30,7 +30,7 @@ record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
         return newest.id().release() != SnapshotId.RELEASE
                 || age > DAY_MILLIS
                 || events > EVENTS_BETWEEN_SNAPSHOTS_MAX
-                || (events > 0 && (age > periodMillis() || age < -AHEAD_MILLIS_MAX));
+                || (events > 0 && (age > periodMillis() || (mayExpire && isAhead(newest))));
     }
 
     /** Between the snapshots of a tenant that changes. */
@@ -41,10 +41,19 @@ record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
     /** How many of these, oldest first, can go. The last from before the window stays, since a restore to its start needs it. */
     int expiredAmong(List<SavedSnapshot> saved) {
         int base = 0;
-        while (mayExpire && base + 1 < saved.size() && ageOf(saved.get(base + 1).id()) > keepMillis) {
+        while (mayExpire && base + 1 < saved.size() && isReplaced(saved.get(base), saved.get(base + 1))) {
             base++;
         }
         return base;
+    }
+
+    /** Slow clocks may have dated the next one, which is in truth no older than this. */
+    private boolean isReplaced(SavedSnapshot snapshot, SavedSnapshot next) {
+        return ageOf(next.id()) > keepMillis && (ageOf(snapshot.id()) > keepMillis || isAhead(snapshot));
+    }
+
+    private boolean isAhead(SavedSnapshot snapshot) {
+        return ageOf(snapshot.id()) < -AHEAD_MILLIS_MAX;
     }
 
     /** For parts without a manifest, which an earlier control leader may still be finishing. */

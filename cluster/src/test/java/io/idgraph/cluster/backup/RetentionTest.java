@@ -1,0 +1,33 @@
+package io.idgraph.cluster.backup;
+
+import static io.idgraph.cluster.backup.Retention.DAY_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.archive.SnapshotId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    @Test
+    void aSnapshotFromSlowClocksReplacesNoneInsideTheWindow() {
+        List<SavedSnapshot> saved = List.of(snapshot(300, 1), snapshot(100, 2));
+
+        assertThat(weekUpTo(306, true).expiredAmong(saved)).isZero();
+        assertThat(weekUpTo(308, true).expiredAmong(saved)).isOne();
+    }
+
+    @Test
+    void onlyMostClocksCanSayThatASnapshotIsFromTheFuture() {
+        assertThat(weekUpTo(100, false).isStale(snapshot(300, 1), 2)).isFalse();
+        assertThat(weekUpTo(100, true).isStale(snapshot(300, 1), 2)).isTrue();
+    }
+
+    private static Retention weekUpTo(int day, boolean isSure) {
+        return new Retention(day * DAY_MILLIS, 7 * DAY_MILLIS, isSure);
+    }
+
+    private static SavedSnapshot snapshot(int day, long position) {
+        return new SavedSnapshot(new SnapshotId(1, 1, day * DAY_MILLIS, SnapshotId.RELEASE, 0), position);
+    }
+}
