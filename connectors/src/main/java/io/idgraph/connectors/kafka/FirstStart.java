@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +92,25 @@ final class FirstStart {
         return start.metadata().equals(TIME);
     }
 
+    /** Where partitions that were offline begin. Producers set the timestamps, so those do not show what {@code latest} may pass over. */
+    Map<TopicPartition, OffsetAndMetadata> ofLatecomers(Map<TopicPartition, OffsetAndMetadata> times) {
+        Map<TopicPartition, OffsetAndMetadata> starts = atTimes(times);
+        if (settings.startingAge() == null) {
+            Map<TopicPartition, Long> oldest = consumer.beginningOffsets(starts.keySet(), KafkaSettings.CALL_TIMEOUT);
+            starts.forEach((partition, start) -> {
+                if (start.offset() > oldest.getOrDefault(partition, 0L)) {
+                    throw new KafkaException(partition
+                            + " was offline at the group's first start, and its records before offset " + start.offset()
+                            + " may have come since, though their timestamps are older. To read them, run once with auto.offset.reset=earliest."
+                            + " To skip them, set that offset with kafka-consumer-groups --reset-offsets");
+                }
+            });
+        }
+        return starts;
+    }
+
     /** The offsets of these times. Leaves out a partition that is offline. */
-    Map<TopicPartition, OffsetAndMetadata> atTimes(Map<TopicPartition, OffsetAndMetadata> times) {
+    private Map<TopicPartition, OffsetAndMetadata> atTimes(Map<TopicPartition, OffsetAndMetadata> times) {
         Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>(ends.of(times.keySet()));
         Map<TopicPartition, Long> online = times.entrySet().stream()
                 .filter(time -> starts.containsKey(time.getKey()))

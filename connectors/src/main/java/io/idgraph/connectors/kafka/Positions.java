@@ -289,7 +289,7 @@ final class Positions {
 
     private void startAtTimes(Map<TopicPartition, OffsetAndMetadata> times, Map<TopicPartition, String> present) {
         offline.addAll(times.keySet());
-        firstStart.atTimes(times).forEach((partition, offset) -> {
+        firstStart.ofLatecomers(times).forEach((partition, offset) -> {
             checked(partition, Objects.requireNonNull(present.get(partition)));
             startAt(partition, offset);
         });

@@ -1,6 +1,7 @@
 package io.idgraph.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -52,9 +53,9 @@ class FirstStartTest extends FeedFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anOfflinePartitionBeginsAtTheTimeOfTheFirstStart(boolean isRestarted) {
-        now = Instant.ofEpochSecond(2);
+        now = Instant.ofEpochSecond(3);
         kafka.leaderless.add(well);
-        start(LATEST);
+        start(Map.of("auto.offset.reset", "by_duration:PT1S"));
         steps(2);
 
         kafka.leaderless.clear();
@@ -62,11 +63,47 @@ class FirstStartTest extends FeedFixture {
         now = now.plus(Duration.ofHours(1));
         if (isRestarted) {
             kafka.rebalance(List.of());
-            start(LATEST);
+            start(Map.of("auto.offset.reset", "by_duration:PT1S"));
         }
         steps(4);
 
         assertThat(saved).containsExactly("meanwhile2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withLatestTheOperatorDecidesAboutItsOlderTimestamps(boolean skips) {
+        kafka.leaderless.add(well);
+        start(LATEST);
+        steps(2);
+        kafka.leaderless.clear();
+        kafka.produce(well, 1, "backdated");
+        now = now.plus(Duration.ofHours(1));
+
+        assertThatThrownBy(() -> steps(4)).hasMessageContaining("well-0 was offline at the group's first start");
+        assertThat(kafka.offsets).doesNotContainKey(well);
+
+        kafka.rebalance(List.of());
+        if (skips) {
+            kafka.offsets.put(well, new OffsetAndMetadata(2));
+        }
+        start(skips ? LATEST : Map.of());
+        steps(4);
+
+        assertThat(saved).endsWith("backdated2").hasSize(skips ? 1 : 3);
+    }
+
+    @Test
+    void anOfflinePartitionWithoutOlderTimestampsIsReadWhole() {
+        now = Instant.EPOCH;
+        kafka.leaderless.add(well);
+        start(LATEST);
+        steps(2);
+        kafka.leaderless.clear();
+        now = now.plus(Duration.ofHours(1));
+        steps(4);
+
+        assertThat(saved).containsExactly("old0", "old1");
     }
 
     @Test

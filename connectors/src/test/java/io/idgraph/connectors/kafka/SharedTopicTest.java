@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tenants that share the partition {@code well}. A record's first letter names its tenant. */
 class SharedTopicTest extends FeedFixture {
@@ -100,6 +101,14 @@ class SharedTopicTest extends FeedFixture {
 
         assertThat(logs.get("a")).isSorted().containsAll(produced.get("a").subList(900, 1_000));
         assertThat(kafka.committed(well)).isEqualTo(end);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a waiting tenant's records are kept only in Kafka", withExceptions = AssertionError.class)
+    void retentionCostsAWaitingTenantNothing() {
+        aTenantThatRetentionOvertakesGoesOnFromTheOldestRecord();
+
+        assertThat(logs).isEqualTo(produced);
     }
 
     @Test
