@@ -5,6 +5,6 @@
 - **Cause:** without agreed clocks a leader dated its objects by its own, and pruning goes by those dates. In 0.5.0 a needless snapshot hid the loss.
 - **Fix:** while clocks disagree, a leader dates its objects by the fastest that it has read.
 - **Failed attempt:** it first archived nothing until they agreed. In 21 of 732 simulated seeds the archive then fell behind for good.
-- **Left:** slow clocks that hear only each other still misdate objects, as they do [events](minority-of-clocks-expires-cookies.md). Pruning by the snapshots' counts of objects would end that, and was not tried.
+- **Left:** [slow clocks that hear only each other](slow-minority-prunes-log.md).
 - **Cost:** a fast clock in such a dispute delays pruning, now also for shards that its node does not lead.
 - **Test:** `WrongClocksTest.aSlowClockThatNobodyOutvotesCostsNoSnapshot`.

@@ -223,9 +223,6 @@ class PurgedToTest extends PurgeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore's source is not listed as a former archive",
-            withExceptions = AssertionError.class)
     void soDoesOneThatTheTenantWasRestoredFrom() {
         tenantWithAda(1);
         archiveFor(Duration.ofMinutes(1));
@@ -236,9 +233,26 @@ class PurgedToTest extends PurgeFixture {
 
         next.call("n0", service -> service.putTenant("shop", PolicyChange.NONE.withPurgeAfter(0)));
         long erasure = next.write("n0", shop, ERASURE).position(0);
+        next.call("n0", service -> service.putTenant("neighbour", PolicyChange.NONE.withPurgeAfter(0)));
+        TenantEntry neighbour = heir.find("neighbour");
+        long neighbours = next.write("n0", neighbour, ERASURE).position(0);
+        Runnable abandonAndWait = () -> {
+            next.call("n0", _ -> next.node("n0").backups().set("/next", OptionalLong.empty(), true, TimeLimit.NONE));
+            next.world.runFor(Duration.ofMinutes(2).toMillis());
+        };
+
         next.world.runFor(Duration.ofMinutes(6).toMillis());
 
         assertThat(heir.describe(shop).archivePurgedTo()).isLessThan(erasure);
+        assertThat(heir.describe(neighbour).archivePurgedTo()).isEqualTo(neighbours);
+        abandonAndWait.run();
+        assertThat(heir.describe(shop).archivePurgedTo())
+                .as("while it is still there")
+                .isLessThan(erasure);
+
+        heir.store().names().forEach(heir.store()::lose);
+        abandonAndWait.run();
+        assertThat(heir.describe(shop).archivePurgedTo()).isEqualTo(erasure);
     }
 
     @Test

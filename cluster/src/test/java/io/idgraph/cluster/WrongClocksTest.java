@@ -10,7 +10,6 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,7 +94,6 @@ class WrongClocksTest {
         List<String> slow = cluster.nodeMachines().stream()
                 .map(Machine::name)
                 .filter(node -> cluster.node(node).replicas().group(ShardEntry.CONTROL_GROUP) != null)
-                
                 .toList();
         source.archive();
         cluster.write("n0", shop, link(1, "login:ada")).position(0);
@@ -115,7 +113,7 @@ class WrongClocksTest {
         cluster.startStoppedWithoutWaiting();
         slow.forEach(node -> cluster.world.machine(node).jumpWallClock(FAR_MILLIS));
         passHours(cluster, 0);
-        
+
         passHours(cluster, 26);
 
         RestoreFixture target = source.elsewhere();

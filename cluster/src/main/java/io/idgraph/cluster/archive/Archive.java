@@ -10,9 +10,11 @@ import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
@@ -150,6 +152,17 @@ public final class Archive {
             long cluster = turn << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
             return put(ArchivePaths.claim(cluster), new ByteWriter()).thenApply(_ -> cluster);
         });
+    }
+
+    /** Those that have snapshots, or parts of one, in these clusters' folders. */
+    public CompletableFuture<Set<Long>> lineagesIn(Predicate<Long> clusters) {
+        Set<Long> lineages = new HashSet<>();
+        return clusters()
+                .thenCompose(all -> Sweep.over(
+                        all.stream().filter(clusters).toList(),
+                        cluster -> list(ArchivePaths.tenants(cluster))
+                                .thenAccept(found -> lineages.addAll(ArchivePaths.numbersAmong(found)))))
+                .thenApply(_ -> lineages);
     }
 
     public CompletableFuture<SnapshotListing> snapshots(long cluster, long lineage) {

@@ -39,14 +39,12 @@ final class FormerArchives {
         if (one.awaitsMark()) {
             return new Leaving(context, new BackupSetting(one.url(), 0, one.cluster()), BackupSetting.NONE)
                     .mark()
-                    .thenCompose(_ -> replace(one, new Former(one.url(), one.cluster(), false, one.holdsPurges())));
+                    .thenCompose(_ -> replace(one, one.with(false, one.holdsPurges())));
         }
         return context.archives()
                 .open(one.url())
                 .surelyLacks(one::mayHaveValuesIn)
-                .thenCompose(isGone -> isGone
-                        ? replace(one, new Former(one.url(), one.cluster(), false, false))
-                        : completedFuture(false));
+                .thenCompose(isGone -> isGone ? replace(one, one.with(false, false)) : completedFuture(false));
     }
 
     private CompletableFuture<Boolean> replace(Former before, Former after) {

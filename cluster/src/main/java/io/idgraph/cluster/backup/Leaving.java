@@ -81,15 +81,15 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
 
     /** The call may be the repeat of one that meant another archive. */
     private CompletableFuture<BackupSetting.Former> abandonUnlessThere(BackupSetting.Former one) {
-        CompletableFuture<Boolean> isThere = context.archives()
-                .open(one.url())
-                .clusters()
-                .thenApply(folders -> folders.stream().anyMatch(one::mayHaveValuesIn))
-                .exceptionally(Futures.fallingBackTo(() -> false));
+        Archive archive = context.archives().open(one.url());
+        // A restore's source may be another cluster's archive, which stays.
+        CompletableFuture<Boolean> search = one.sources().isEmpty()
+                ? archive.clusters().thenApply(folders -> folders.stream().anyMatch(one::mayHaveValuesIn))
+                : archive.lineagesIn(one::mayHaveValuesIn)
+                        .thenApply(found -> one.sources().stream().anyMatch(found::contains));
+        CompletableFuture<Boolean> isThere = search.exceptionally(Futures.fallingBackTo(() -> false));
         return Waits.until(context.loop(), context.loop().millis() + WAIT_MILLIS, isThere)
-                .thenApply(found -> found.orElse(false)
-                        ? one
-                        : new BackupSetting.Former(one.url(), one.cluster(), one.awaitsMark(), false));
+                .thenApply(found -> found.orElse(false) ? one : one.with(one.awaitsMark(), false));
     }
 
     private ServiceException refusal(String why) {

@@ -36,7 +36,7 @@ final class LogPruner {
     private long prunedFor;
     private long deletedFor;
     private int deletionsPruned;
-    private boolean isAwaited;
+    private List<PruningNews.Awaiting> awaiting = List.of();
 
     private record Needs(NeededLog ofLaggards, NeededLog ofOthers) {}
 
@@ -86,7 +86,7 @@ final class LogPruner {
         }
         int deletions = context.directory().deletions().all().size();
         var news = new PruningNews(context, archive, cluster, PruningNews.awaiting(schedule, survey));
-        isAwaited = !news.tenants().isEmpty();
+        awaiting = news.tenants();
         // A pass lists every object, so it waits until enough can go, or a purge has waited as long.
         if (neededFrom >= prunedFor + retention.marginMillis() / 2
                 || earliest(neededFrom, laggards) >= deletedFor + retention.marginMillis() / 2
@@ -102,12 +102,17 @@ final class LogPruner {
 
     List<Problem> problems() {
         BackupSetting setting = context.catalog().setting();
-        return setting.holdingPurges().stream()
-                .filter(_ -> isAwaited)
-                .map(url -> new Problem(
+        return awaiting.stream()
+                .flatMap(one -> setting.holdingPurgesOf(one.tenant().lineage()).stream())
+                .map(former -> former.sources().isEmpty()
+                        ? "the former archive " + former.url() + ". Delete it"
+                        : "the archive " + former.url()
+                                + ", from which tenants were restored. Delete their backups there")
+                .distinct()
+                .map(where -> new Problem(
                         "purge_waiting",
-                        "erased values may still be in the former archive " + url
-                                + ". Delete it, and run: idgraph backup set " + setting.url() + " --abandon"))
+                        "erased values may still be in " + where + ", and run: idgraph backup set " + setting.url()
+                                + " --abandon"))
                 .toList();
     }
 

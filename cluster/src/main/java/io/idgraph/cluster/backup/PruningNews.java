@@ -1,18 +1,17 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archive;
-import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.SnapshotListing;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.purge.PurgeMessages.ArchivePruned;
 import io.idgraph.cluster.state.Purges;
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -57,14 +56,14 @@ record PruningNews(BackupContext context, Archive archive, long cluster, List<Aw
 
     /** @param laggards the lineages whose older records have stayed */
     CompletableFuture<Void> send(long beforeMillis, LongSummaryStatistics logDates, Set<Long> laggards) {
-        if (!context.catalog().setting().holdingPurges().isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
+        BackupSetting setting = context.catalog().setting();
         List<ArchivePruned.Tenant> news = new ArrayList<>();
         return tenantsInOtherFolders()
                 .thenCompose(except -> Sweep.over(
                         tenants.stream()
                                 .filter(one -> !except.contains(one.tenant().id())
+                                        && setting.holdingPurgesOf(one.tenant().lineage())
+                                                .isEmpty()
                                         && !laggards.contains(
                                                 one.tenant().lineage().id()))
                                 .toList(),
@@ -87,13 +86,8 @@ record PruningNews(BackupContext context, Archive archive, long cluster, List<Aw
 
     /** A cluster prunes only its own folder, so these tenants' values stay until an operator deletes the others. */
     private CompletableFuture<List<Integer>> tenantsInOtherFolders() {
-        Set<Long> lineages = new HashSet<>();
-        return archive.clusters()
-                .thenCompose(all -> Sweep.over(
-                        all.stream().filter(other -> other != cluster).toList(),
-                        other -> archive.list(ArchivePaths.tenants(other))
-                                .thenAccept(found -> lineages.addAll(ArchivePaths.numbersAmong(found)))))
-                .thenApply(_ -> context.catalog().tenants().stream()
+        return archive.lineagesIn(other -> other != cluster)
+                .thenApply(lineages -> context.catalog().tenants().stream()
                         .filter(tenant -> lineages.contains(tenant.lineage().id())
                                 || tenant.lineage().ancestors().stream().anyMatch(lineages::contains))
                         .map(TenantEntry::id)

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -184,7 +185,9 @@ public final class Purger {
         watchKeptCopy(id);
 
         BackupSetting setting = context.directory().backups().setting();
-        Purges next = !setting.hasArchive() && setting.holdingPurges().isEmpty()
+        TenantEntry entry = Objects.requireNonNull(context.directory().cachedTenant(id));
+        Purges next = !setting.hasArchive()
+                        && setting.holdingPurgesOf(entry.lineage()).isEmpty()
                 ? purges.listed(Purges.Listing.NO_ARCHIVE, ArchiveMarks.NO_ARCHIVE)
                 : purges.countingIn(shard.level() >= Levels.SECOND ? folder() : ArchiveMarks.NO_ARCHIVE);
         if (next.equals(purges)) {

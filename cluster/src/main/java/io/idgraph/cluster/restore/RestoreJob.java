@@ -404,12 +404,17 @@ final class RestoreJob {
                 || context.directory().backups().setting().url().equals(archive.url())) {
             return CompletableFuture.completedFuture(null);
         }
-        Stream<Long> ofThisRun = tenants.values().stream()
+        List<Origin> origins = tenants.values().stream()
                 .filter(tenant -> !tenant.isCopy() && tenant.origin().hasLog())
-                .map(tenant -> tenant.origin().latest().cluster());
+                .map(TenantRestore::origin)
+                .toList();
+        Stream<Long> ofThisRun = origins.stream().map(origin -> origin.latest().cluster());
         return Sweep.over(
-                Stream.concat(restoredFrom.stream(), ofThisRun).distinct().toList(),
-                cluster -> archive.create(ArchivePaths.succeeded(cluster, ownFolder()), new ByteWriter()));
+                        Stream.concat(restoredFrom.stream(), ofThisRun)
+                                .distinct()
+                                .toList(),
+                        cluster -> archive.create(ArchivePaths.succeeded(cluster, ownFolder()), new ByteWriter()))
+                .thenCompose(_ -> SourceArchives.remember(context, archive.url(), origins));
     }
 
     private CompletableFuture<Void> build() {

@@ -3,6 +3,7 @@ package io.idgraph.control.api;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The cluster's archive.
@@ -19,23 +20,38 @@ public record BackupSetting(String url, long keepMillis, long cluster, List<Form
     private static final long STORED_IF_ANY_FORMER = 1L << 62;
 
     /**
-     * An archive that the cluster has left.
+     * An archive that the cluster has left, or has restored tenants from while it had another.
      *
      * @param cluster its folder there, or 0 if it only read
      * @param awaitsMark whether the archive has yet to be told so
      * @param holdsPurges false if it was abandoned. Otherwise it has erased values until it is deleted
+     * @param sources the lineages that were restored from it, or none if it may have any of the cluster's tenants
      */
-    public record Former(String url, long cluster, boolean awaitsMark, boolean holdsPurges) {
+    public record Former(String url, long cluster, boolean awaitsMark, boolean holdsPurges, Set<Long> sources) {
+        public Former(String url, long cluster, boolean awaitsMark, boolean holdsPurges) {
+            this(url, cluster, awaitsMark, holdsPurges, Set.of());
+        }
+
+        public Former with(boolean stillAwaitsMark, boolean stillHoldsPurges) {
+            return new Former(url, cluster, stillAwaitsMark, stillHoldsPurges, sources);
+        }
+
+        private boolean holdsPurgesOf(TenantLineage tenant) {
+            return holdsPurges
+                    && (sources.isEmpty() || tenant.ancestors().stream().anyMatch(sources::contains));
+        }
+
         public boolean mayHaveValuesIn(long folder) {
             return cluster == 0 || folder <= cluster;
         }
 
         static Former read(ByteReader in) {
-            return new Former(in.string(), in.i64(), in.bool(), in.bool());
+            return new Former(in.string(), in.i64(), in.bool(), in.bool(), Set.copyOf(in.list(ByteReader::i64)));
         }
 
         void writeTo(ByteWriter out) {
             out.string(url).i64(cluster).bool(awaitsMark).bool(holdsPurges);
+            out.list(sources.stream().sorted().toList(), (source, item) -> item.i64(source));
         }
     }
 
@@ -69,9 +85,7 @@ public record BackupSetting(String url, long keepMillis, long cluster, List<Form
                 keepMillis,
                 cluster,
                 all.stream()
-                        .map(one -> new Former(
-                                one.url,
-                                one.cluster,
+                        .map(one -> one.with(
                                 one.awaitsMark && (one.cluster != 0 || !one.url.equals(url)),
                                 one.holdsPurges && !one.url.equals(url)))
                         .filter(one -> one.awaitsMark || one.holdsPurges)
@@ -79,13 +93,9 @@ public record BackupSetting(String url, long keepMillis, long cluster, List<Form
                         .toList());
     }
 
-    /** The URLs of the former archives that still have what is erased now. */
-    public List<String> holdingPurges() {
-        return former.stream()
-                .filter(Former::holdsPurges)
-                .map(Former::url)
-                .distinct()
-                .toList();
+    /** The former archives that still have what this tenant erases now. */
+    public List<Former> holdingPurgesOf(TenantLineage tenant) {
+        return former.stream().filter(one -> one.holdsPurgesOf(tenant)).toList();
     }
 
     public boolean hasArchive() {
