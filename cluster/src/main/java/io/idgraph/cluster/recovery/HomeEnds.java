@@ -33,7 +33,7 @@ public final class HomeEnds {
     private final Function<TenantEntry, CompletableFuture<?>> delete;
     private List<TenantEntry> unfinished = List.of();
 
-    /** @param isLate whether its client may have given it up */
+    /** It is late if its client may have given it up. */
     public record Order(long seed, long sentAt, boolean isLate) {
         static Order read(ByteReader in) {
             return new Order(in.i64(), in.zigzag(), in.bool());
