@@ -5,6 +5,8 @@ import static io.idgraph.cluster.RevertedGraph.GOOD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Op;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +61,37 @@ class RevertRetriesTest extends RevertStory {
         graph.link(GOOD, ADA, HERS);
 
         assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a revert takes no confirmation back", withExceptions = AssertionError.class)
+    void friendsWhomOnlyALimitHeldStayOut() {
+        List<String> friends = IntStream.range(0, 8)
+                .mapToObj("email:friend%d@gmail.com"::formatted)
+                .toList();
+        graph.link(GOOD, ADA, HERS);
+        friends.forEach(friend -> graph.link(GOOD, ADA, friend));
+        graph.letADayPass();
+        long from = graph.position() + 1;
+        friends.forEach(friend -> graph.link(BAD, ADA, friend));
+
+        revertFrom(from);
+
+        assertThat(friends).noneMatch(friend -> graph.together(ADA, friend));
+    }
+
+    @Test
+    @ExpectedToFail(value = "welds are sought among today's links", withExceptions = AssertionError.class)
+    void aSecondRunAfterAnUnlinkJudgesNothingAnew() {
+        graph.link(GOOD, HERS, BROWSER);
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, BROWSER, "cookie:c2");
+        graph.link(GOOD, ADA, HERS, "cookie:c2");
+        revertFrom(from);
+        graph.decide(GOOD, Op.UNLINK, ADA, HERS);
+
+        assertThat(revertFrom(from).rejudgedPairs()).isZero();
     }
 
     @Test

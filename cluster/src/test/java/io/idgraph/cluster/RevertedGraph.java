@@ -33,6 +33,7 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -98,6 +99,10 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     /** Like the next two, it has repair follow, and gives the event's position. */
     long link(int key, String... named) {
         return saveAndRepair(key, new Event(Op.LINK, null, ++now, identifiers(named)));
+    }
+
+    void letADayPass() {
+        now += Duration.ofDays(1).toMillis();
     }
 
     long confirm(int key, String... named) {

@@ -46,7 +46,14 @@ final class Joiner {
         boolean introduces = !asItWas && !released && trial.isShared();
         Claim claim = asItWas
                 ? trial.claim()
-                : trial.claim().with(LinkFlags.PROVISIONAL, introduces || (!released && trial.isInsideIntroduction()));
+                : trial.claim()
+                        .with(
+                                LinkFlags.PROVISIONAL,
+                                introduces
+                                        || (!released
+                                                && (trial.isInsideIntroduction()
+                                                        || (trial.isInsideHalfAnIntroduction()
+                                                                && a.profile().hasCuts()))));
         if (!asItWas && trial.apart()) {
             disturb(a.draft(), b.profile());
             disturb(b.draft(), a.profile());

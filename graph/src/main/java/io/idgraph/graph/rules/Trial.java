@@ -105,6 +105,16 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
                 && level() != Level.STRONG;
     }
 
+    /** The same if the login or the email is away, as during its block. */
+    boolean isInsideHalfAnIntroduction() {
+        return !apart
+                && limits.edition().isAtLeast(Edition.FIFTH)
+                && first.profile().count(Kind.LOGIN) + first.profile().count(Kind.EMAIL) == 1
+                && first.person().is(History.INTRODUCED)
+                && level() != Level.STRONG
+                && !isContested();
+    }
+
     private boolean isStillIntroduced(Member login) {
         return login.is(History.INTRODUCED)
                 && !(login.is(Member.MATCH_HAS_LEFT) && limits.edition().isAtLeast(Edition.FIFTH));

@@ -12,7 +12,7 @@
  *   <li>Once an unblocked email or phone has been held apart from a login, a first one of that type needs confirming too,
  *       unless it is the first email that the login ever had.
  *   <li>The pair that introduces a login to an email is <i>provisional</i>, as is each weak pair that is then linked
- *       inside their profile. A released pair never is.
+ *       inside their profile, or inside what a block of either has left. A released pair never is.
  *   <li>A weak identifier becomes <i>contested</i>, for good, when a new pair gives it a second login, email or
  *       phone, or any after its erasure. Held, doubted and retracted pairs count.
  *       Repair then holds its provisional pairs, and retries

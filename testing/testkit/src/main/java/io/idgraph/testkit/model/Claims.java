@@ -258,7 +258,8 @@ final class Claims {
             disturb(claim.second.profile, claim.first.profile);
         }
         boolean introduces = !released && claim.isApart() && holds.isShared(claim);
-        claim.provisional = introduces || (!released && holds.isInsideAnIntroduction(claim));
+        claim.provisional = introduces
+                || (!released && (holds.isInsideAnIntroduction(claim) || holds.isInsideACutIntroduction(claim)));
         join(claim);
         if (introduces) {
             Objects.requireNonNull(claim.first.profile.oldestLogin).introduced = true;

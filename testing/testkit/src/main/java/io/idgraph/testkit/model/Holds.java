@@ -110,6 +110,16 @@ record Holds(Policy policy) {
                 && claim.level(policy) != Level.STRONG;
     }
 
+    boolean isInsideACutIntroduction(Claim claim) {
+        Member left = onlyPerson(claim.first.profile);
+        return !claim.isApart()
+                && left != null
+                && left.introduced
+                && claim.level(policy) != Level.STRONG
+                && !claim.hasContestedEnd()
+                && !left.profile.cuts().isEmpty();
+    }
+
     /** Whether a profile that gains this one may thereby become somebody else's. */
     boolean disturbs(Profile gained) {
         return hasAbove(gained.types(), Level.BROWSER) || !gained.cuts().isEmpty();
