@@ -23,7 +23,7 @@ public sealed interface Row {
     /** The values that may say whose customer this is, by the name of their column or field. */
     Map<String, String> brands();
 
-    /** @param fullName empty unless the row has both a first and a last name */
+    /** Its full name is empty unless the row has both a first and a last name. */
     record Link(long line, String tenant, Event event, Map<String, String> brands, String fullName) implements Row {
         @Override
         public List<String> identifiers() {
