@@ -257,7 +257,9 @@ public final class Checkpoints {
     }
 
     public void serve(String node, FetchCheckpoint request) {
-        if (request.isLease()) {
+        if (request.equals(FetchCheckpoint.END_OF_LEASE)) {
+            leases.end(node);
+        } else if (request.isLease()) {
             leases.renew(node, request.minIndex(), request.offset());
         } else {
             server.serve(node, request, job == null ? null : job.writer());

@@ -27,6 +27,9 @@ final class LeaseRequests {
     }
 
     void end() {
+        if (checkpoint != null) {
+            tell(checkpoint, null, FetchCheckpoint.END_OF_LEASE);
+        }
         checkpoint = null;
     }
 
@@ -37,13 +40,17 @@ final class LeaseRequests {
         }
         long index = Math.max(checkpoint.index(), store.commitIndex());
         if (untoldBytes > 0 || index > toldIndex) {
-            for (String voter : checkpoint.members().without(context.self()).voters()) {
-                if (!voter.equals(untoldBytes > 0 ? source : leader)) {
-                    context.send(voter, store.id(), FetchCheckpoint.lease(index, untoldBytes));
-                }
-            }
+            tell(checkpoint, untoldBytes > 0 ? source : leader, FetchCheckpoint.lease(index, untoldBytes));
         }
         untoldBytes = 0;
         toldIndex = index;
+    }
+
+    private void tell(CommitPoint position, @Nullable String leftOut, FetchCheckpoint request) {
+        for (String voter : position.members().without(context.self()).voters()) {
+            if (!voter.equals(leftOut)) {
+                context.send(voter, store.id(), request);
+            }
+        }
     }
 }

@@ -138,6 +138,8 @@ public sealed interface Message {
 
     /** Asks for one frame of a checkpoint. Offset zero opens any checkpoint from {@code minIndex} on. */
     record FetchCheckpoint(long minIndex, long fileId, long offset) implements Message {
+        public static final FetchCheckpoint END_OF_LEASE = lease(0, 0);
+
         /** Asks only that the log after the index be kept. It names no file, so earlier releases ignore it. */
         public static FetchCheckpoint lease(long index, long newlyFetchedBytes) {
             return new FetchCheckpoint(index, 0, Math.max(1, newlyFetchedBytes));
