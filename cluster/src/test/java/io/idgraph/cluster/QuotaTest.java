@@ -32,7 +32,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas and usage, on simulated time. */
 class QuotaTest {
@@ -135,7 +134,6 @@ class QuotaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a bucket stays with its shard's nodes", withExceptions = AssertionError.class)
     void andAfterItsHomeHasMovedToOtherNodes() {
         var large = new TestCluster(NodeSettings.defaults(), 4L << 30, 6);
         large.world.runFor(60_000);

@@ -12,15 +12,19 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/** The one bucket of each rate, kept by the leader of the tenant's home. Nothing is stored, but its followers hear of long debts. */
+/** The one bucket of each rate, kept by the leader of the tenant's home. Nothing is stored, but those who may lead next hear of long debts. */
 final class HomeBuckets {
     private static final long SWEEP_MILLIS = 10_000;
     private static final long DEBT_MILLIS_MAX = 15_000;
+    private static final long MOVE_CHECK_MILLIS = 50;
 
     private final Loop loop;
     private final Directory directory;
@@ -53,9 +57,8 @@ final class HomeBuckets {
                 TokenBucket bucket = bucketOf(request.tenant, request.rate, request.perSecond);
                 bucket.giveBack(request.unused);
                 TokenBucket.Grant grant = bucket.grant(request.ask, loop.millis());
-                long debtMillis = grant.tokens() > 0 ? bucket.longDebtMillis(loop.millis()) : 0;
-                if (debtMillis > 0 && directory.level() >= Levels.SECOND) {
-                    tellOfDebt(calls, replicas, request, debtMillis);
+                if (grant.tokens() > 0 && directory.level() >= Levels.SECOND) {
+                    tellOfDebt(calls, request, bucket, replicas, new HashSet<>());
                 }
                 grant.writeTo(out);
             }));
@@ -67,15 +70,30 @@ final class HomeBuckets {
         });
     }
 
-    private static void tellOfDebt(Calls calls, List<String> replicas, Request request, long millis) {
+    /** Goes on while the debt is long, since the home may move meanwhile. */
+    private void tellOfDebt(Calls calls, Request request, TokenBucket bucket, List<String> voters, Set<String> told) {
+        long millis = bucket.longDebtMillis(loop.millis());
+        if (millis == 0) {
+            return;
+        }
         ByteWriter debt = new ByteWriter()
                 .varint(request.tenant)
                 .constant(request.rate)
                 .varint(request.perSecond)
                 .varint(millis);
-        replicas.stream()
-                .filter(node -> !node.equals(calls.localNode()))
-                .forEach(node -> Futures.detach(calls.call(node, Method.NOTE_DEBT, debt, millis)));
+        for (String node :
+                Stream.concat(voters.stream(), nodesOfHomes(request.tenant)).toList()) {
+            if (!node.equals(calls.localNode()) && told.add(node)) {
+                Futures.detach(calls.call(node, Method.NOTE_DEBT, debt, millis));
+            }
+        }
+        loop.schedule(MOVE_CHECK_MILLIS, () -> tellOfDebt(calls, request, bucket, voters, told));
+    }
+
+    private Stream<String> nodesOfHomes(int tenant) {
+        return Stream.ofNullable(directory.cachedTenant(tenant))
+                .flatMap(entry -> Stream.of(entry.home(), entry.wantedHome()))
+                .flatMap(shard -> directory.nodesOf(shard).stream());
     }
 
     private TokenBucket bucketOf(int tenant, Rate rate, long perSecond) {
