@@ -6,5 +6,8 @@
 - **Cause.** A restore claims an era that leads the clock by hours. The discard went by the clock.
 - **Fix.** It claims an era in the archive too. If the archive takes no claim, a recovery still passes those that it
   has.
-- **Cost.** One object in the archive.
-- **Test.** `ColdRestoreTest.aDiscardPassesEveryEraThatWasClaimedInTheArchive`.
+- **A second tester** showed the same after `backup off`, and with a lone snapshot. At level 2 the catalog now has the
+  highest claim too, and the discard of a lost home passes it.
+- **Cost.** One object in the archive, and a control entry for each restore.
+- **Test.** `ColdRestoreTest.aDiscardPassesEveryEraThatWasClaimedInTheArchive` and
+  `GrownClusterLossTest.norDoesOneThatWasRestoredFromALoneSnapshot`.

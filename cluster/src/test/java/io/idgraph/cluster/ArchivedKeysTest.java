@@ -78,8 +78,8 @@ class ArchivedKeysTest extends BackupFixture {
     @Test
     void aLaterClusterCannotBringBackAKeyNorSilentlyStandInForOneThatStillRuns() {
         long drill = await(archive.claim(cluster.world.random()));
-        var copied =
-                new Register(false, Register.namesOf(List.of(tenant)), List.of(kept, leaked), List.of(), List.of());
+        var copied = new Register(
+                false, Register.namesOf(List.of(tenant)), List.of(kept, leaked), List.of(), List.of(), List.of());
         await(copied.save(archive, drill, 1, cluster.world.random()));
         assertThat(revoke(leaked)).contains(true);
         cluster.world.runFor(15_000);

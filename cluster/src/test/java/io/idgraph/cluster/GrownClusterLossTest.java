@@ -234,6 +234,24 @@ class GrownClusterLossTest extends GrownClusterFixture {
     }
 
     @Test
+    void norDoesOneThatWasRestoredFromALoneSnapshot() {
+        int lost = grow();
+        var archive = new RestoreFixture(cluster);
+        archive.loneSnapshot(tenant);
+        TenantEntry copy = IntStream.range(0, 20)
+                .mapToObj(i -> archive.restore(RestoreFixture.one(tenant.name(), "copy" + i, 1)))
+                .filter(other -> other.home() == lost)
+                .findFirst()
+                .orElseThrow();
+        long position = write(copy, "cookie:a");
+        loseEveryCopy(List.of());
+
+        var discard = new RecoveryRequest(true, false, false, PolicyChange.NONE);
+
+        assertThat(cluster.recover(copy, discard).position()).isGreaterThan(position);
+    }
+
+    @Test
     void theHistoryOfAFormerHomeWithNoCopyIsGone() {
         int lost = grow();
         TenantEntry born = tenantBornOn(lost);

@@ -5,20 +5,23 @@ import static io.idgraph.cluster.api.RecoveryRequest.WITH_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold restores of copies that do not name the archive, or the folder, which has the rest of their history. */
 class LateArchiveTest extends ColdRestoreFixture {
@@ -180,12 +183,70 @@ class LateArchiveTest extends ColdRestoreFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the drill's folder looks like a history that the restore lost",
-            withExceptions = CompletionException.class)
-    void movingToTheArchiveOfADrillFromCopiesSetsNothingAside() {
+    void aRecoveryBeforeItIsSetDoesNotHideTheArchive() {
+        restoreFromBeforeArchive(this::archiveErasureOfAda);
+        new FaultyPeer(cluster.world)
+                .send(
+                        Method.STOP_HOME,
+                        new Address(original.home(), original.id()).request().i64(original.seed()));
+        cluster.awaitSetAside(true);
+        recover("shop", EXACT);
+
+        setArchive(ARCHIVE);
+        recover("shop", WITH_LOSS);
+
+        assertThat(has("shop", "login:ada")).isFalse();
+    }
+
+    @Test
+    void aLinkThatAnOutdatedSuppressionRefusedErasesNobody() {
+        eraseAda(5, Flags.SUPPRESS);
+        restoreFromBeforeArchive(() -> {
+            cluster.write("n1", original, TestCluster.operator(Op.UNSUPPRESS, "u", 6, "login:ada"));
+            seeAda(0);
+        });
+        seeAda(1_000);
+        setArchive(ARCHIVE);
+
+        recover("shop", WITH_LOSS);
+
+        assertThat(has("shop", "login:ada")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5, 7})
+    void anErasureSinceTheRestoreLiftsNoArchivedSuppression(long ts) {
+        eraseAda(5, Flags.NONE);
+        restoreFromBeforeArchive(() -> eraseAda(6, Flags.SUPPRESS));
+        eraseAda(ts, Flags.NONE);
+        setArchive(ARCHIVE);
+
+        recover("shop", WITH_LOSS);
+        seeAda(1_000);
+
+        assertThat(has("shop", "login:ada")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5, 7})
+    void aSuppressionSinceTheRestoreHoldsBesideAnArchivedErasure(long ts) {
+        restoreFromBeforeArchive(() -> eraseAda(6, Flags.NONE));
+        eraseAda(ts, Flags.SUPPRESS);
+        setArchive(ARCHIVE);
+
+        recover("shop", WITH_LOSS);
+        seeAda(1_000);
+
+        assertThat(has("shop", "login:ada")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movingToTheArchiveOfADrillFromCopiesSetsNothingAside(boolean hadItsOwn) {
         restoreFromBeforeArchive(() -> {});
-        setArchive("/own");
+        if (hadItsOwn) {
+            setArchive("/own");
+        }
         List<Drive.Image> production = backUp();
         restore(production);
         awaitCensus();
@@ -251,6 +312,17 @@ class LateArchiveTest extends ColdRestoreFixture {
         assertThat(archive.failureOf(RestoreFixture.one(second, "copy", 0)))
                 .as("the restore's refusal")
                 .isNull();
+    }
+
+    private void eraseAda(long ts, int flags) {
+        cluster.write("n1", original, new Event(Op.ERASE, "e" + ts, ts, TestCluster.identifiers("login:ada"), flags));
+        cluster.world.runFor(10_000);
+    }
+
+    private void seeAda(long millisAhead) {
+        long now = cluster.world.machine("n1").wallMillis();
+        cluster.write("n1", archive.find("shop"), TestCluster.link(now + millisAhead, "login:ada"));
+        cluster.world.runFor(10_000);
     }
 
     private void assertAdaIsNotServed() {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.rpc.TimeLimit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +65,46 @@ class OutlivedColdDrillTest extends ColdRestoreFixture {
         ArchiveScenes.delete(drill.archive, "shop");
 
         assertThat(drill.archive.elsewhere().failureOf(ArchiveScenes.ALL)).contains("--cluster");
+    }
+
+    @Test
+    void norIfProductionIsChosenWithoutConsent() {
+        long production = folderOf(archive);
+        drill.archive.archive();
+        ArchiveScenes.delete(drill.archive, "shop");
+        RestoreFixture heir = drill.archive.elsewhere();
+
+        assertThat(heir.run(allOf(production, false)).error()).contains("--yes");
+        assertThat(heir.restore(allOf(production, true)).name()).isEqualTo("shop");
+    }
+
+    @Test
+    void norInAColdRestoreOfProduction() {
+        drill.archive.archive();
+        String folder = ArchivePaths.number(folderOf(drill.archive));
+        ArchiveScenes.delete(drill.archive, "shop");
+        drill.restoreBackup();
+
+        assertThatThrownBy(() -> drill.recover("shop", RecoveryRequest.WITH_LOSS))
+                .hasMessageContaining(folder);
+        assertThat(drill.archive.elsewhere().run(ArchiveScenes.ALL).error()).contains("--cluster");
+        drill.archive.store().names().stream()
+                .filter(name -> name.startsWith(folder))
+                .forEach(drill.archive.store()::lose);
+        drill.recover("shop", RecoveryRequest.EXACT);
+
+        assertThat(drill.has("shop", "login:bob")).isTrue();
+    }
+
+    private static long folderOf(RestoreFixture fixture) {
+        return ArchiveScenes.backups(fixture, service -> service.status(TimeLimit.NONE))
+                .setting()
+                .cluster();
+    }
+
+    private static RestoreRequest allOf(long folder, boolean acceptsLoss) {
+        return new RestoreRequest(
+                RestoreFixture.URL, null, RestoreRequest.END, RestoreRequest.END, null, 0, folder, false, acceptsLoss);
     }
 
     @Test

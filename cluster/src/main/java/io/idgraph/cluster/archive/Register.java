@@ -25,13 +25,15 @@ import org.jspecify.annotations.Nullable;
  * is whole, and replaces the one before.
  *
  * @param isLone for {@code backup now -o}. Such an archive cannot know of later revocations, and so has no keys
+ * @param coldEras see {@link io.idgraph.control.api.Censuses#coldEras}
  */
 public record Register(
         boolean isLone,
         List<Tenant> tenants,
         List<KeyEntry> keys,
         Collection<KeyHash> revoked,
-        List<Deletion> deleted) {
+        List<Deletion> deleted,
+        List<Long> coldEras) {
     private static final int FORMAT = 2;
 
     /** That of the first cluster level. */
@@ -79,7 +81,7 @@ public record Register(
 
     /** Gives the names of the copies. */
     public CompletableFuture<List<String>> save(Archive archive, long cluster, long version, RandomGenerator random) {
-        boolean hasSeeds = tenants.stream().anyMatch(tenant -> tenant.seed() != null);
+        boolean hasSeeds = !coldEras.isEmpty() || tenants.stream().anyMatch(tenant -> tenant.seed() != null);
         ByteWriter content =
                 new ByteWriter().u8(hasSeeds ? FORMAT : FORMAT_WITHOUT_SEEDS).bool(isLone);
         content.list(tenants, (tenant, out) -> {
@@ -89,6 +91,9 @@ public record Register(
             }
         });
         content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo).list(deleted, Deletion::writeTo);
+        if (hasSeeds) {
+            content.list(coldEras, (era, out) -> out.varint(era));
+        }
         List<String> copies = random.longs(COPIES)
                 .mapToObj(nonce -> ArchivePaths.register(cluster, version, nonce))
                 .toList();
@@ -171,6 +176,7 @@ public record Register(
                         hasSeeds && item.bool())),
                 in.list(KeyEntry::read),
                 in.list(KeyHash::read),
-                in.list(Deletion::read));
+                in.list(Deletion::read),
+                hasSeeds ? in.list(ByteReader::varint) : List.of());
     }
 }

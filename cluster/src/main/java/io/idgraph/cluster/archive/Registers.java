@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -109,7 +110,8 @@ public final class Registers {
                     register.revoked(),
                     register.deleted().stream()
                             .filter(one -> !lineages.contains(one.lineage().id()))
-                            .toList()));
+                            .toList(),
+                    register.coldEras()));
             Stream.of(sources, listed, deleted).forEach(Map::clear);
             index();
             byCluster.forEach(this::add);
@@ -200,6 +202,21 @@ public final class Registers {
                 .filter(later ->
                         !byCluster.containsKey(later) && countsFor(cluster).test(later))
                 .findFirst();
+    }
+
+    /** Those of the cold restores that the cluster came from, oldest first. */
+    public List<Long> coldErasOf(long cluster) {
+        return Objects.requireNonNull(byCluster.get(cluster)).coldEras();
+    }
+
+    /** The first cluster to have the deletion. */
+    public long deleterOf(Deletion deletion) {
+        return deleted.getOrDefault(deletion.lineage().root(), List.of()).stream()
+                .filter(one ->
+                        one.deletion().lineage().id() == deletion.lineage().id())
+                .findFirst()
+                .orElseThrow()
+                .firstCluster();
     }
 
     public boolean isUnborn(TenantFolder folder) {

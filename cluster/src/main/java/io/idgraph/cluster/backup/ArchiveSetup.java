@@ -106,15 +106,27 @@ final class ArchiveSetup {
             return completedFuture(false);
         }
         return Registers.read(context.archives().open(next.url())).thenApply(registers -> {
+            List<Long> withTenants = registers.clustersWithAnyOf(Set.of(), catalog.tenants());
+            List<Long> kin = Leaving.forebears(registers, catalog);
+            if (!kin.isEmpty()
+                    && kin.stream().allMatch(folder -> beganSinceRestore(registers.coldErasOf(folder), isFirst))) {
+                return false;
+            }
             if (isFirst) {
-                return !Leaving.forebears(registers, catalog).isEmpty()
+                return !kin.isEmpty()
                         || !OwnFolders.deletedAmong(registers, next.cluster(), catalog.tenants())
                                 .isEmpty();
             }
             // A drill has the keys too, and a folder that this cluster wrote since its restore has been marked as left.
-            List<Long> withTenants = registers.clustersWithAnyOf(Set.of(), catalog.tenants());
             return !withTenants.isEmpty() && !registers.wasLeft(withTenants.getLast());
         });
+    }
+
+    /** Such a folder has nothing that the restore lost. Only clocks order two restores of one backup, so the first look ignores that. */
+    private boolean beganSinceRestore(List<Long> folders, boolean isFirst) {
+        List<Long> own = context.directory().censuses().coldEras();
+        long last = own.isEmpty() ? 0 : own.getLast();
+        return folders.stream().anyMatch(era -> era == last || (!isFirst && era > last));
     }
 
     private <T> CompletableFuture<T> inTime(String url, CompletableFuture<T> answer, long deadline) {

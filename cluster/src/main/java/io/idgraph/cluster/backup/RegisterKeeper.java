@@ -119,7 +119,8 @@ final class RegisterKeeper {
                         : Register.namesOf(catalog.tenants()),
                 catalog.keys(),
                 catalog.revoked(),
-                List.copyOf(context.directory().deletions().all()));
+                List.copyOf(context.directory().deletions().all()),
+                context.directory().censuses().coldEras());
         Set<Long> unbornNow = unborn;
         int records = register.tenants().size()
                 + register.keys().size()

@@ -39,7 +39,7 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
     CompletableFuture<Void> to(Archive elsewhere) {
         job.expect(tenants.size());
         RandomGenerator random = context.loop().random();
-        var register = new Register(true, Register.namesOf(tenants), List.of(), List.of(), List.of());
+        var register = new Register(true, Register.namesOf(tenants), List.of(), List.of(), List.of(), List.of());
         return requireNoArchive(elsewhere)
                 .thenCompose(_ -> elsewhere.claim(random))
                 .thenCompose(cluster -> register.save(elsewhere, cluster, 0, random)

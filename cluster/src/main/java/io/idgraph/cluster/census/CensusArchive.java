@@ -11,6 +11,7 @@ import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.census.ReachSearch.Sought;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.logarchive.LogObjectName;
+import io.idgraph.cluster.restore.OutlivedForks;
 import io.idgraph.cluster.snapshot.NewEras;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupCatalog;
@@ -123,28 +124,37 @@ final class CensusArchive {
         });
     }
 
-    /** Has the directory take the archive's deletions. Any that ends a tenant begins the census again. One that has served since is only set aside. */
+    /**
+     * Has the directory take the archive's deletions. Any that ends a tenant begins the census again. One that has served
+     * since, or that a drill may have deleted, is only set aside.
+     */
     CompletableFuture<Void> applyDeletions(OpenCensus census, boolean hasServed) {
         if (!census.coversAll() || !backups.setting().hasArchive()) {
             return CompletableFuture.completedFuture(null);
         }
         long own = backups.ownClusters().stream().findFirst().orElse(0L);
-        return Registers.read(archives.open(backups.setting().url())).thenCompose(registers -> {
-            Set<Long> spared = backups.tenants().stream()
-                    .filter(tenant -> hasServed
-                            && Objects.requireNonNullElse(censuses.verdictOn(tenant.id()), Verdict.NONE)
-                                    .isSound())
-                    .map(tenant -> tenant.lineage().id())
-                    .collect(Collectors.toSet());
-            List<Deletion> missing = registers.deletionsFor(own, backups.tenants()).stream()
-                    .filter(deletion -> !spared.contains(deletion.lineage().id()))
-                    .filter(deletion ->
-                            !deletions.coversLineage(deletion.lineage().id()))
-                    .toList();
-            return missing.isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : deletions.commit(missing, loop.millis() + COMMIT_MILLIS).thenAccept(_ -> {});
-        });
+        Archive archive = archives.open(backups.setting().url());
+        return Registers.read(archive)
+                .thenCompose(all -> new OutlivedForks(archive, all).withoutDoubtedDeletions())
+                .thenCompose(registers -> {
+                    Set<Long> spared = backups.tenants().stream()
+                            .filter(tenant -> hasServed
+                                    && Objects.requireNonNullElse(censuses.verdictOn(tenant.id()), Verdict.NONE)
+                                            .isSound())
+                            .map(tenant -> tenant.lineage().id())
+                            .collect(Collectors.toSet());
+                    List<Deletion> missing = registers.deletionsFor(own, backups.tenants()).stream()
+                            .filter(deletion ->
+                                    !spared.contains(deletion.lineage().id()))
+                            .filter(deletion ->
+                                    !deletions.coversLineage(deletion.lineage().id()))
+                            .toList();
+                    return missing.isEmpty()
+                            ? CompletableFuture.completedFuture(null)
+                            : deletions
+                                    .commit(missing, loop.millis() + COMMIT_MILLIS)
+                                    .thenAccept(_ -> {});
+                });
     }
 
     /** By tenant. One that lacks a removal is set aside like any that lacks archived entries, and its recovery applies that. */

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.OwnFolders;
 import io.idgraph.cluster.archive.Registers;
@@ -62,10 +63,20 @@ record ArchiveFindings(
     private static CompletableFuture<Void> takeRemovals(LeaderContext context, OwnFolders folders, TenantEntry tenant) {
         if (!OwnFolders.deletedAmong(folders.registers(), folders.own(), List.of(tenant))
                 .isEmpty()) {
-            return ServiceException.failed(
-                    Failure.CONFLICT,
-                    "the archive " + folders.archive().url()
-                            + " has the tenant's deletion. Save what it got since with log, and delete it here too");
+            return new OutlivedForks(folders.archive(), folders.registers())
+                    .find(tenant.name()::equals)
+                    .thenAccept(heirs -> {
+                        String ifDrill = heirs.stream()
+                                .findFirst()
+                                .map(heir -> ". If " + ArchivePaths.number(heir.cluster())
+                                        + " was a drill, delete its folder there instead, and try again")
+                                .orElse("");
+                        throw new ServiceException(
+                                Failure.CONFLICT,
+                                "the archive " + folders.archive().url()
+                                        + " has the tenant's deletion. Save what it got since with log, and delete it here too"
+                                        + ifDrill);
+                    });
         }
         return context.directory().backups().revoke(folders.revoked(), context.deadline());
     }

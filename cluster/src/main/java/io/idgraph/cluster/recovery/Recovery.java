@@ -118,11 +118,21 @@ final class Recovery {
                     return makeStandIn(1, 0)
                             .thenCompose(made -> open(
                                     made,
-                                    Math.max(end, verdict().furthest()),
+                                    Math.max(
+                                            Math.max(end, verdict().furthest()),
+                                            remains.home() == null ? pastRestores() : 0),
                                     _ -> policy,
                                     false,
                                     laterBars(0, remains)));
                 });
+    }
+
+    /** A position beyond those of a restored tenant, which lead the clock by hours. The archive with that claim may be gone. */
+    private long pastRestores() {
+        long claimed = context.directory().censuses().highestEraClaimed();
+        return claimed == 0
+                ? 0
+                : Leap.firstPositionIn(Leap.eraPast(claimed, context.directory().roughMillis()), 0);
     }
 
     /** Under the default policy, the events that are sent again could merge strangers. */

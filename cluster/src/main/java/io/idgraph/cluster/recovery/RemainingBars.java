@@ -49,19 +49,25 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         folders,
                         1,
                         folder -> patience.with(folder::lastPosition).thenAccept(last -> {
-                            sources.add(
-                                    acceptsLoss
-                                            ? (since, taker) -> folder.forEachLeft(isForked ? 0 : since, taker)
-                                                    .thenAccept(_ -> {})
-                                            : folder::forEach);
+                            LaterBars.Source archived = acceptsLoss
+                                    ? (since, taker) -> folder.forEachLeft(isForked ? 0 : since, taker)
+                                            .thenAccept(_ -> {})
+                                    : folder::forEach;
+                            boolean isOfFork = isForked
+                                    && folder.cluster() == archives.setting().cluster();
+                            sources.add(isOfFork ? new LaterBars.OtherHistory(archived) : archived);
                             archivedTo.accept(last);
                         })))
                 .thenApply(_ -> {
                     if (home != null) {
                         boolean isBehind = archivedTo.getMax() > home.certainPosition();
-                        sources.add(
-                                isBehind ? 0 : sources.size(),
-                                (_, taker) -> fromHome(() -> new Address(home.shard(), tenant.id()), taker));
+                        LaterBars.Source own =
+                                (_, taker) -> fromHome(() -> new Address(home.shard(), tenant.id()), taker);
+                        if (isForked) {
+                            sources.add(new LaterBars.OtherHistory(own));
+                        } else {
+                            sources.add(isBehind ? 0 : sources.size(), own);
+                        }
                     }
                     successors().forEach(next -> sources.add((_, taker) -> fromHome(() -> homeOf(next), taker)));
                     return new LaterBars(

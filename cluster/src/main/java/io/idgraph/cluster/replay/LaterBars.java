@@ -31,4 +31,16 @@ public record LaterBars(
     public interface Source {
         CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker);
     }
+
+    /** The removals of a history that has gone on beside the one which is kept. */
+    public record OtherHistory(Source source) implements Source {
+        @Override
+        public CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker) {
+            return source.forEach(0, taker);
+        }
+    }
+
+    long keptThroughFor(Source source) {
+        return source instanceof OtherHistory ? Bars.OTHER_HISTORY : after;
+    }
 }

@@ -151,7 +151,8 @@ public record Replay(Loop loop, GroupCalls groups) {
                                     : call(
                                             standIn,
                                             Method.BAR_STAND_IN,
-                                            (home, ref) -> new BarStandIn(home, ref, later.after(), bars).encode());
+                                            (home, ref) -> new BarStandIn(home, ref, later.keptThroughFor(source), bars)
+                                                    .encode());
                         }))
                 .thenApply(_ -> highest[0]);
     }

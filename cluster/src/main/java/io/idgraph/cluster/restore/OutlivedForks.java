@@ -9,7 +9,6 @@ import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.logarchive.LogObjectName;
-import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.TenantLineage;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Finds the tenants whose source went on archiving after they were restored from it. Those may be a drill's, though the
@@ -27,16 +27,12 @@ public record OutlivedForks(Archive archive, Registers registers) {
     /**
      * The latest tenant of a name, and an earlier folder that it comes from.
      *
-     * @param cluster its own folder, or 0 if it has been deleted
+     * @param cluster its own folder, or that of the cluster which deleted it
      */
-    public record Heir(String name, long lineage, long cluster, long source) {
-        boolean isDeleted() {
-            return cluster == 0;
-        }
-
+    public record Heir(String name, long lineage, long cluster, long source, boolean isDeleted) {
         public String doubt() {
             return "the cluster " + ArchivePaths.number(source) + " went on archiving after "
-                    + (isDeleted() ? "another" : ArchivePaths.number(cluster)) + " had restored " + name
+                    + ArchivePaths.number(cluster) + " had restored " + name
                     + " from it, so each may have events that the other lacks";
         }
     }
@@ -45,11 +41,11 @@ public record OutlivedForks(Archive archive, Registers registers) {
         Map<Long, List<Heir>> bySource = new HashMap<>();
         for (String name : registers.names().stream().filter(names).toList()) {
             Registers.Source latest = registers.named(name).getFirst();
-            note(name, latest.lineage(), latest.cluster(), bySource);
+            note(name, latest.lineage(), latest.cluster(), false, bySource);
         }
         for (Deletion deletion : registers.deletedFor(0)) {
             if (names.test(deletion.name()) && registers.named(deletion.name()).isEmpty()) {
-                note(deletion.name(), deletion.lineage(), 0, bySource);
+                note(deletion.name(), deletion.lineage(), registers.deleterOf(deletion), true, bySource);
             }
         }
 
@@ -66,60 +62,39 @@ public record OutlivedForks(Archive archive, Registers registers) {
                                 .toList(),
                         fork -> objects.computeIfAbsent(fork.cluster(), folder -> LogObjectName.count(archive, folder))
                                 .thenCompose(now -> now > fork.objects()
-                                        ? collect(
-                                                bySource.getOrDefault(fork.cluster(), List.of()),
-                                                fork,
-                                                nextEra(fork, forks),
-                                                found)
+                                        ? collect(bySource.getOrDefault(fork.cluster(), List.of()), fork, found)
                                         : completedFuture(null))))
                 .thenApply(_ -> found);
     }
 
-    private void note(String name, TenantLineage lineage, long cluster, Map<Long, List<Heir>> bySource) {
+    public CompletableFuture<Registers> withoutDoubtedDeletions() {
+        return find(registers::hasDeleted)
+                .thenApply(heirs -> registers.withoutDeletionsOf(heirs.stream()
+                        .filter(Heir::isDeleted)
+                        .map(Heir::lineage)
+                        .collect(Collectors.toSet())));
+    }
+
+    private void note(
+            String name, TenantLineage lineage, long cluster, boolean isDeleted, Map<Long, List<Heir>> bySource) {
         registers.clustersWithLineOf(name, lineage).stream()
                 .filter(source -> source != cluster)
                 .forEach(source -> bySource.computeIfAbsent(source, _ -> new ArrayList<>())
-                        .add(new Heir(name, lineage.id(), cluster, source)));
+                        .add(new Heir(name, lineage.id(), cluster, source, isDeleted)));
     }
 
-    private CompletableFuture<Void> collect(List<Heir> heirs, Fork fork, long nextEra, List<Heir> found) {
+    private CompletableFuture<Void> collect(List<Heir> heirs, Fork fork, List<Heir> found) {
         return fork.lineages(archive)
-                .thenCompose(beganThere -> Sweep.over(
-                        heirs,
-                        heir -> (registers.lists(new TenantFolder(heir.source(), heir.lineage()))
-                                        ? hasLeaptTo(fork, nextEra, heir)
-                                        : completedFuture(beganThere.test(heir.lineage())))
-                                .thenAccept(isFromFork -> {
-                                    if (isFromFork) {
-                                        found.add(heir);
-                                    }
-                                })));
+                .thenAccept(beganThere -> heirs.stream()
+                        .filter(heir -> registers.lists(new TenantFolder(heir.source(), heir.lineage()))
+                                ? isColdRestoreAt(fork, heir)
+                                : beganThere.test(heir.lineage()))
+                        .forEach(found::add));
     }
 
-    private static long nextEra(Fork fork, List<Fork> all) {
-        return all.stream()
-                .filter(other -> other.cluster() == fork.cluster() && other.era() > fork.era())
-                .mapToLong(Fork::era)
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
-    /** A cold restore keeps the lineages, so only the eras tell its tenants from those of another. Its recoveries claim later ones. */
-    private CompletableFuture<Boolean> hasLeaptTo(Fork fork, long nextEra, Heir heir) {
-        // A source that has closed its folder may itself have gone on in the later one, but a drill looks the same.
-        if (heir.isDeleted()) {
-            return completedFuture(nextEra == Long.MAX_VALUE);
-        }
-        return archive.snapshots(heir.cluster(), heir.lineage()).thenCompose(listing -> {
-            if (listing.saved().isEmpty()) {
-                return completedFuture(false);
-            }
-            CompletableFuture<SnapshotManifest> oldest =
-                    SnapshotManifest.fetch(archive, listing.saved().getFirst());
-            return Archive.flawIn(oldest).thenApply(flaw -> {
-                long era = flaw.isPresent() ? 0 : oldest.join().head().era();
-                return era >= fork.era() && era < nextEra;
-            });
-        });
+    /** A cold restore keeps the lineages, so only its era tells its tenants from those of another. */
+    private boolean isColdRestoreAt(Fork fork, Heir heir) {
+        List<Long> eras = registers.coldErasOf(heir.cluster());
+        return !eras.isEmpty() && eras.getLast() == fork.era();
     }
 }

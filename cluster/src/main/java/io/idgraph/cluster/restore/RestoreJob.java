@@ -10,6 +10,7 @@ import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Fork;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.logarchive.ArchivedLog;
@@ -177,29 +178,28 @@ final class RestoreJob {
                         .find(name -> name.equals(Objects.requireNonNullElse(request.tenant(), name))
                                 && !present.contains(Objects.requireNonNullElse(request.as(), name))))
                 .thenApply(heirs -> {
-                    for (OutlivedForks.Heir heir : heirs) {
-                        boolean isWanted = !context.directory().deletions().coversLineage(heir.lineage());
-                        if (isWanted && request.cluster() == 0) {
-                            throw new ServiceException(
-                                    Failure.CONFLICT,
-                                    heir.doubt() + "; choose with --cluster"
-                                            + (heir.isDeleted()
-                                                    ? ". The latest is "
-                                                            + ArchivePaths.number(registers
-                                                                    .latestWithKeys()
-                                                                    .orElse(0))
-                                                            + ". It has deleted the tenant, so the first one's also needs --yes"
-                                                    : ""));
-                        }
-                        if (isWanted
-                                && heir.isDeleted()
-                                && request.cluster() == heir.source()
-                                && request.acceptsLoss()) {
-                            drills.add(heir.lineage());
-                        }
-                    }
+                    heirs.stream()
+                            .filter(heir -> !context.directory().deletions().coversLineage(heir.lineage()))
+                            .forEach(heir -> settle(heir, registers));
                     return registers.withoutDeletionsOf(drills);
                 });
+    }
+
+    private void settle(OutlivedForks.Heir heir, Registers registers) {
+        String doubt = heir.doubt() + (heir.isDeleted() ? ". The latter has deleted it" : "");
+        if (request.cluster() == 0) {
+            throw new ServiceException(
+                    Failure.CONFLICT,
+                    doubt + "; choose with --cluster" + (heir.isDeleted() ? ", and add --yes to get it back" : ""));
+        }
+        if (heir.isDeleted()
+                && (request.cluster() == heir.source()
+                        || registers.lists(new TenantFolder(request.cluster(), heir.lineage())))) {
+            if (!request.acceptsLoss()) {
+                throw new ServiceException(Failure.CONFLICT, doubt + "; add --yes to restore it all the same");
+            }
+            drills.add(heir.lineage());
+        }
     }
 
     private CompletableFuture<Void> findOrigins(Registers registers) {

@@ -10,9 +10,13 @@ import java.util.concurrent.CompletableFuture;
 public record NewEras(LeaderContext context) {
     private static final long PATIENCE_MILLIS = 30_000;
 
-    /** One that passes the clock, the era on record and every claim in the archive, and that is claimed there. */
+    /** One that passes the clock, the era on record and every claim in the archive, and that is claimed there and in the catalog. */
     public CompletableFuture<Long> claim(Archive archive, long onRecord) {
-        return new Patience(context.loop(), PATIENCE_MILLIS).with(() -> claimAtOnce(archive, onRecord));
+        var patience = new Patience(context.loop(), PATIENCE_MILLIS);
+        return patience.with(() -> claimAtOnce(archive, onRecord))
+                .thenCompose(era -> patience.with(
+                                () -> context.directory().censuses().noteClaim(era, context.deadline()))
+                        .thenApply(_ -> era));
     }
 
     /** The same, for a caller that tries again by itself. */

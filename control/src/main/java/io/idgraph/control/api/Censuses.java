@@ -31,6 +31,14 @@ public interface Censuses {
     /** The version that the directory had in the backup, while the census of a restore is open. At the first level a restart forgets it. A backup that was not writing to its archive has none. */
     OptionalLong restoredVersion();
 
+    /** Those of the cold restores that these disks have been through at the second level, oldest first. */
+    List<Long> coldEras();
+
+    /** The highest that a restore or recovery of tenants has claimed at the second level, or 0. */
+    long highestEraClaimed();
+
+    CompletableFuture<Void> noteClaim(long era, long deadline);
+
     /** Adds those of the keys that are neither known nor revoked, and sets the quotas of these tenants. */
     CompletableFuture<Void> takeBack(List<KeyEntry> keys, Map<Integer, Quota> quotas, long deadline);
 

@@ -381,10 +381,8 @@ public final class Catalog {
             case Change.TenantReinstated(var tenant, int inPlaceOf) ->
                 new OldSuccessions(this).reinstate(tenant, inPlaceOf);
             case Change.LossAccepted loss -> new LossChanges(this).accept(loss);
-            case Change.ClusterRestored restore -> {
-                losses.restored(restore, backup, level);
-                backup = backup.readOnly();
-            }
+            case Change.ClusterRestored restore -> new LossChanges(this).restored(restore);
+            case Change.EraClaimed(long era) -> losses.eras().noteClaim(era);
             case Change.CensusAsked(int shard) -> losses.askForCensus(shard);
             case Change.CensusEnded(var result) -> new LossChanges(this).endCensus(result);
             case Change.KeysResumed _ -> losses.resumeKeys();

@@ -19,6 +19,7 @@ final class CatalogFormat {
     /** Nor are these. */
     private static final int AWAITS_ARCHIVE = 16;
 
+    private static final int HAS_RESTORE_ERAS = 32;
     private static final int HAS_SETTING_DATES = 128;
 
     /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
@@ -54,6 +55,9 @@ final class CatalogFormat {
             catalog.losses().awaitsArchive = (flags & AWAITS_ARCHIVE) != 0;
             if ((flags & HAS_SETTING_DATES) != 0) {
                 catalog.settingDates().restore(in);
+            }
+            if ((flags & HAS_RESTORE_ERAS) != 0) {
+                catalog.losses().eras().restore(in);
             }
             catalog.lossSeconds = in.smallVarint();
             catalog.nextTenantId = in.smallVarint();
@@ -92,6 +96,7 @@ final class CatalogFormat {
         catalog.skipped.writeTo(out.i64(catalog.mark));
         int flags = HAS_FORMER_TENANTS
                 | (catalog.losses().awaitsArchive ? AWAITS_ARCHIVE : 0)
+                | (catalog.losses().eras().isEmpty() ? 0 : HAS_RESTORE_ERAS)
                 | (catalog.settingDates().isEmpty() ? 0 : HAS_SETTING_DATES);
         if (catalog.losses().versionAtLoss == 0) {
             out.u8(flags);
@@ -100,6 +105,9 @@ final class CatalogFormat {
         }
         if (!catalog.settingDates().isEmpty()) {
             catalog.settingDates().writeTo(out);
+        }
+        if (!catalog.losses().eras().isEmpty()) {
+            catalog.losses().eras().writeTo(out);
         }
         out.varint(catalog.lossSeconds).varint(catalog.nextTenantId).varint(catalog.nextShardId);
         catalog.replaced().writeTo(out);

@@ -147,6 +147,9 @@ public sealed interface Change {
     /** The same, and a cluster that has written to no archive since its restore then takes a census. Since level 2. */
     record BackupSetWithCensus(BackupSetting before, BackupSetting setting) implements Change {}
 
+    /** A restore or recovery is about to take tenants there. Since level 2. */
+    record EraClaimed(long era) implements Change {}
+
     /** Does nothing if a change of the same {@link SettingDates subject} that was sent later has come first. From level 2. */
     record Dated(int subject, long sentAt, Change change) implements Change {}
 
@@ -209,6 +212,7 @@ public sealed interface Change {
             case 45 -> new QuotaSet(in.smallVarint(), Quota.read(in));
             case 57 -> new ShardGivenUp(in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in), BackupSetting.read(in));
+            case 66 -> new EraClaimed(in.varint());
             case 61 -> new BackupSetWithCensus(BackupSetting.read(in), BackupSetting.read(in));
             case 85 -> new Dated(Math.toIntExact(in.zigzag()), in.zigzag(), read(in));
             case 70 -> new Marked(in.i64());
@@ -296,6 +300,7 @@ public sealed interface Change {
             case ShardGivenUp(int shard) -> out.u8(57).varint(shard);
             case BackupSet(var before, var setting) ->
                 out.u8(60).add(before::writeTo).add(setting::writeTo);
+            case EraClaimed(long era) -> out.u8(66).varint(era);
             case BackupSetWithCensus(var before, var setting) ->
                 out.u8(61).add(before::writeTo).add(setting::writeTo);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));

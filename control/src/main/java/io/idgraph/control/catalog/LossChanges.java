@@ -23,6 +23,12 @@ record LossChanges(Catalog catalog) {
         }
     }
 
+    void restored(Change.ClusterRestored restore) {
+        catalog.losses().restored(restore, catalog.backup, catalog.level());
+        catalog.backup = catalog.backup.readOnly();
+        noteColdEra(catalog.lossSeconds());
+    }
+
     void setArchive(BackupSetting before, BackupSetting setting, boolean needsCensus) {
         if (catalog.backup.equals(before)) {
             catalog.backup = setting;
@@ -38,6 +44,7 @@ record LossChanges(Catalog catalog) {
             result.findings().forEach(this::list);
             catalog.losses().release();
             catalog.goOnIn(result.era());
+            noteColdEra(result.era());
         }
     }
 
@@ -50,6 +57,12 @@ record LossChanges(Catalog catalog) {
         catalog.replaced().remove(old.id());
         long history = catalog.level() >= Levels.SECOND ? catalog.version() : 0;
         catalog.put(new TenantRecord(old.listedAsLost(name, history), tenant.partitions(), tenant.homeMoves()));
+    }
+
+    private void noteColdEra(int era) {
+        if (era > 0 && catalog.level() >= Levels.SECOND) {
+            catalog.losses().eras().addCold(era);
+        }
     }
 
     private void list(CensusResult.Finding found) {

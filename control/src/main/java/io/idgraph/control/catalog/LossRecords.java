@@ -25,6 +25,7 @@ public final class LossRecords {
     private final Map<Integer, Change.LossAccepted> accepted = new TreeMap<>();
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
     private final Set<Integer> listedAsLost = new TreeSet<>();
+    private final RestoreEras eras = new RestoreEras();
     private volatile @Nullable OpenCensus open;
     private int lastEnded;
 
@@ -45,6 +46,10 @@ public final class LossRecords {
 
     public boolean awaitsArchive() {
         return awaitsArchive;
+    }
+
+    public RestoreEras eras() {
+        return eras;
     }
 
     public long versionAtLoss() {
@@ -153,6 +158,14 @@ public final class LossRecords {
     /** Comes last, since other threads then use the tenants and keys. */
     void release() {
         open = null;
+    }
+
+    /** An archive that is set later must still be compared with where the tenant went back to. No census shows this. */
+    void handOn(int recovered, int successor) {
+        Verdict old = verdicts.get(recovered);
+        if (old != null && !eras.cold().isEmpty()) {
+            verdicts.put(successor, new Verdict(0, old.position(), old.furthest(), null));
+        }
     }
 
     void resumeKeys() {

@@ -69,6 +69,7 @@ record StandInChanges(Catalog catalog) {
         Quota quota = (holder == null ? standIn : holder.entry()).quota();
         int replaced = idOf(holder);
         if (replaced != StandIns.NO_TENANT) {
+            catalog.losses().handOn(replaced, standIn.id());
             catalog.end(replaced);
             catalog.formerTenants().add(replaced, standIn.seed());
         }

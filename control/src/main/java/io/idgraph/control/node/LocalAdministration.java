@@ -269,6 +269,7 @@ public final class LocalAdministration implements Administration {
             SortedMap<String, Verdict> verdicts = new TreeMap<>();
             for (TenantEntry tenant : cachedTenants()) {
                 Optional.ofNullable(losses.verdictOn(tenant.id()))
+                        .filter(verdict -> verdict.census() > 0)
                         .ifPresent(verdict -> verdicts.put(tenant.name(), verdict));
             }
             return new CensusView(

@@ -66,6 +66,23 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
     }
 
     @Override
+    public List<Long> coldEras() {
+        return copy.catalog().losses().eras().cold();
+    }
+
+    @Override
+    public long highestEraClaimed() {
+        return copy.catalog().losses().eras().highestClaimed();
+    }
+
+    @Override
+    public CompletableFuture<Void> noteClaim(long era, long deadline) {
+        return copy.catalog().level() < Levels.SECOND
+                ? CompletableFuture.completedFuture(null)
+                : link.commit(deadline, new Change.EraClaimed(era));
+    }
+
+    @Override
     public CompletableFuture<Void> takeBack(List<KeyEntry> keys, Map<Integer, Quota> quotas, long deadline) {
         if (!copy.catalog().losses().holdsAllTenants()) {
             return ServiceException.failed(Failure.UNAVAILABLE, "another node has ended the census");

@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
 
 /** Horizons and floors, which keep out what a tenant has removed. No way of going back may lose them. */
 public record Bars(Horizons horizons, List<Floor> floors) {
+    /** In place of a position that is kept, for floors of a history that has gone on beside the tenant's. */
+    public static final long OTHER_HISTORY = Long.MAX_VALUE;
+
     private static final String ID_START = "auto-restore-";
     private static final String DATED_ID_START = ID_START + "suppression-";
     private static final Pattern ID_WITH_GAP = Pattern.compile(ID_START + "[0-9]+-gap-([0-9]{1,18})-([0-9]{1,18})");
@@ -54,10 +57,12 @@ public record Bars(Horizons horizons, List<Floor> floors) {
         EventBatch.Builder entries = new EventBatch.Builder();
         for (Floor floor : latest.values()) {
             Floor own = erasures.floorOf(floor.of());
+            if (keptThrough == OTHER_HISTORY && own != null && floor.hasNoErasureBeyond(own)) {
+                continue;
+            }
             boolean isSuppressed = own != null && own.state() == Floor.State.SUPPRESSED;
-            boolean suppresses = (own == null || floor.changedAt() > keptThrough)
-                    ? floor.state() == Floor.State.SUPPRESSED
-                    : isSuppressed;
+            boolean isNewer = keptThrough == OTHER_HISTORY ? !isSuppressed : floor.changedAt() > keptThrough;
+            boolean suppresses = own == null || isNewer ? floor.state() == Floor.State.SUPPRESSED : isSuppressed;
             List<Identifier> named = List.of(floor.of().asIdentifier());
             boolean suppressesUndated = suppresses && floor.suppressedAt() == Floor.UNDATED;
             Times times = floor.times();

@@ -140,6 +140,15 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
                 erasedTs);
     }
 
+    /**
+     * For the floors of two histories, whose later positions have no order. They began with the same erasure, and only
+     * refused links or repeats can have changed this one since.
+     */
+    boolean hasNoErasureBeyond(Floor other) {
+        return periods.getFirst().position == other.periods.getFirst().position
+                && erasedTs <= other.times().allUpTo();
+    }
+
     /** Every link that it covers now counts as erased. */
     Floor allErased() {
         return new Floor(of, changedAt, periods, suppressedAt, ts());
