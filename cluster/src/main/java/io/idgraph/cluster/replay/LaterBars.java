@@ -2,6 +2,7 @@ package io.idgraph.cluster.replay;
 
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.graph.state.Bars;
+import io.idgraph.graph.state.Horizons;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,11 +33,11 @@ public record LaterBars(
         CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker);
     }
 
-    /** The removals of a history that has gone on beside the one which is kept. */
+    /** The floors of a history that has gone on beside the one which is kept. Its horizons are of another policy. */
     public record OtherHistory(Source source) implements Source {
         @Override
         public CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker) {
-            return source.forEach(0, taker);
+            return source.forEach(0, bars -> taker.apply(new Bars(Horizons.NONE, bars.floors())));
         }
     }
 
