@@ -70,7 +70,7 @@ The simulator's clients give each variant of an event its own ID.
 ## Open
 
 - In a spread tenant, erasing an identifier whose held pairs are not listed walks the whole pair table, which in a very large tenant may outlast the write's deadline.
-- A replay cannot cut an erasure that needs over 28 MB of records. Such a restore needs `--partitions 1`.
+- A replay cannot cut an erasure that needs over 28 MB of records, and [runs it on one shard](bugs/large-erasure-fails-spread-restore.md).
 - Blocks and erasures that alternate on one giant profile make small epochs.
 - Horizons do not free concealed retractions.
 - The fault runner and the promise check send no erasure or expiry.

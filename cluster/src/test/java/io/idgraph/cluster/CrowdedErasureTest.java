@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread tenant erases Ada, whose kiosk has very many held pairs, while a release makes her several people. */
 @Tag("long")
@@ -59,7 +58,6 @@ class CrowdedErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a replay cannot add entries that make way", withExceptions = AssertionError.class)
     void aWholeTenantsLargeErasureIsReplayedIntoSeveralPartitions() {
         TenantEntry whole = fixture.tenant("whole", 1);
         fixture.archive();
@@ -72,13 +70,14 @@ class CrowdedErasureTest {
                             .mapToObj(i -> link(1, "login:" + i + "é".repeat(250), KIOSK))
                             .toArray(Event[]::new));
         }
-        cluster.write("n0", whole, operator(Op.ERASE, "e", 2, KIOSK));
+        cluster.write("n0", whole, operator(Op.ERASE, "e", 2, KIOSK), link(3, "login:ada", "cookie:later"));
         cluster.world.runFor(20_000);
 
-        assertThat(fixture.describe(fixture.restore(RestoreFixture.one("whole", "copy", 3)))
-                        .counts()
-                        .held())
-                .isZero();
+        TenantEntry copy = fixture.restore(RestoreFixture.one("whole", "copy", 3));
+
+        assertThat(fixture.describe(copy).counts().held()).isZero();
+        assertThat(fixture.describe(copy).shards()).hasSize(3);
+        assertThat(fixture.export(copy)).isEqualTo(fixture.export(whole));
     }
 
     private void crowd(int writes) {

@@ -47,6 +47,9 @@ public final class Replayer {
     /** By stand-in. A new sender would deliver the last epoch again at each call. */
     private final Map<Integer, LoneEpochs> epochs = new HashMap<>();
 
+    /** By stand-in, the position up to which it must lie on its home alone. The next leader finds that out anew. */
+    private final Map<Integer, Long> wholeThrough = new HashMap<>();
+
     public Replayer(LeaderContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
@@ -83,6 +86,7 @@ public final class Replayer {
 
     private CompletableFuture<ByteWriter> finish(Shard shard, TenantRef standIn, long end) {
         epochs.remove(standIn.id());
+        wholeThrough.remove(standIn.id());
         return homeOf(shard, standIn)
                 .thenCompose(home -> Reached.of(home).position() < end
                         ? ServiceException.failed(Failure.CONFLICT, "the tenant's new shard has gone back; try again")
@@ -161,7 +165,9 @@ public final class Replayer {
                     .takeWhile(record -> LogEntry.eventsOf(record) != null)
                     .toList();
             boolean maySpread = home.rules().edition().isAtLeast(Edition.FOURTH) && !wantedShards.isEmpty();
-            RangeMove move = maySpread ? view.placement().nextMove(wantedShards) : null;
+            List<Integer> wanted =
+                    view.position() < wholeThrough.getOrDefault(standIn.id(), 0L) ? List.of(shard.id()) : wantedShards;
+            RangeMove move = maySpread ? view.placement().nextMove(wanted) : null;
             if (move != null) {
                 return requireRoomOn(List.of(move.to())).thenCompose(_ -> lone.move(home, view, move));
             }
@@ -170,7 +176,21 @@ public final class Replayer {
             }
             boolean isWhole = home.isWhole();
             return requireRoomOn(view.placement().shards())
-                    .thenCompose(_ -> isWhole ? propose(view.position(), events) : lone.replay(home, view, events));
+                    .thenCompose(_ -> isWhole ? propose(view.position(), events) : runEpoch(home, view, events));
+        }
+
+        /** A replay can add no entries that make way, so for an event that no epoch can hold the next steps bring all records home. */
+        private CompletableFuture<Void> runEpoch(HomeReplica home, View view, List<HistoryRecord> events) {
+            return loneEpochs().replay(home, view, events).exceptionally(thrown -> {
+                ServiceException error = ServiceException.of(thrown);
+                if (error.failure() != Failure.TOO_LARGE
+                        || home.rules().lookupCoverage().hasBegun()
+                        || wantedShards.isEmpty()) {
+                    throw error;
+                }
+                wholeThrough.merge(standIn.id(), events.getFirst().before() + 1, Math::max);
+                return null;
+            });
         }
 
         private LoneEpochs loneEpochs() {
