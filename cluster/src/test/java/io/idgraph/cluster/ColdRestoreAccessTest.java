@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys and quotas that are newer than a cold backup, or than the archive. */
 class ColdRestoreAccessTest extends ColdRestoreFixture {
@@ -66,6 +67,23 @@ class ColdRestoreAccessTest extends ColdRestoreFixture {
 
         assertThat(keys).allSatisfy(key -> assertThat(failureOf(key)).isEqualTo(Failure.NOT_FOUND));
         assertThat(has("shop", "login:ada")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its folder looks like a drill's, whose keys must not open this cluster",
+            withExceptions = AssertionError.class)
+    void aSuccessorsKeyForEveryTenantComesBack() {
+        cluster.nodeMachines().forEach(Machine::kill);
+        RestoreFixture successor = archive.elsewhere();
+        successor.restore(ArchiveScenes.ALL);
+        KeyHash key = makeKey(successor.cluster, KeyEntry.EVERY_TENANT, "for all");
+        successor.archive();
+        successor.store().copyTo(archive.store());
+
+        restoreBackup();
+
+        assertThat(failureOf(key)).isNull();
     }
 
     private KeyHash makeKey(String tenant, String secret) {

@@ -12,6 +12,7 @@ import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Failure;
@@ -103,6 +104,28 @@ class FeedsTest {
                         .getFirst()
                         .position())
                 .isEqualTo(before + 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a change is kept and read whole", withExceptions = AssertionError.class)
+    void soIsOneOfOver16Mebibytes() {
+        var cluster = new TestCluster(NodeSettings.defaults());
+        TenantEntry tenant = cluster.put("t", 1);
+        cluster.call("n0", service -> service.putTenant("t", new PolicyChange(50_000, null, null, null, null, null)));
+        for (int from = 0; from < 36_000; from += 1_000) {
+            cluster.write(
+                    "n0",
+                    tenant,
+                    IntStream.range(from, from + 1_000)
+                            .mapToObj(i -> link(1, "login:ada", "cookie:" + i + "é".repeat(250)))
+                            .toArray(Event[]::new));
+        }
+
+        long erasure = cluster.write("n0", tenant, operator(Op.ERASE, "e", 2, "login:ada"))
+                .position(0);
+
+        assertThat(cluster.failureOf("n0", service -> service.changes(tenant, erasure - 1, 1)))
+                .isNull();
     }
 
     @Test
