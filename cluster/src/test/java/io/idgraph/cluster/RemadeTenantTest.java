@@ -185,6 +185,22 @@ class RemadeTenantTest {
     }
 
     @Test
+    void aRestoreThroughANodeThatMissedAnEarlierDeletionGoesOn() {
+        start(1, Levels.SECOND);
+        fixture.loneSnapshot(fixture.tenant("shop", 1));
+        cluster.world.network().isolate(List.of("n4"));
+        cluster.world.runFor(3_000);
+        cluster.call("n0", service -> service.deleteTenant("shop"));
+        cluster.world.runFor(2_000);
+
+        String restore = fixture.begin("n4", RestoreFixture.one("shop", null, 0));
+        cluster.world.network().heal();
+        fixture.await("n4", restore);
+
+        assertThat(fixture.exists("shop")).isTrue();
+    }
+
+    @Test
     void aNodeThatMissedTheDeletionDoesNotCallTheTenantSetAside() {
         start(1, Levels.SECOND);
         TenantEntry old = fixture.tenant("shop", 1);

@@ -19,12 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The deletions that this cluster knew of when a restore began, and those that the restore has brought. */
 final class KnownDeletions {
+    private static final long CLOCKS_APART_MILLIS = 1_000;
+
     private final LeaderContext context;
+    private final long begunAt;
+    private final long begunOnLoop;
     private Map<String, List<Deletion>> deletedHere = Map.of();
     private final Set<Long> lineages = new HashSet<>();
 
     KnownDeletions(LeaderContext context) {
         this.context = context;
+        begunAt = context.directory().roughMillis();
+        begunOnLoop = context.loop().millis();
         context.directory()
                 .deletions()
                 .all()
@@ -74,9 +80,17 @@ final class KnownDeletions {
         Collection<Deletion> all = context.directory().deletions().all();
         if (all.stream()
                 .anyMatch(one -> one.name().equals(name)
-                        && !lineages.contains(one.lineage().id()))) {
+                        && !lineages.contains(one.lineage().id())
+                        && !wasSentBeforeStart(one))) {
             throw deletedSinceStart(name);
         }
+    }
+
+    /** A node that was cut off may have had a wrong time, and a paused machine's loop may have counted none. */
+    private boolean wasSentBeforeStart(Deletion deletion) {
+        long sentAt = context.directory().deletions().sentAt(deletion.tenant());
+        long countedBack = context.directory().roughMillis() - (context.loop().millis() - begunOnLoop);
+        return sentAt != 0 && sentAt + CLOCKS_APART_MILLIS < Math.min(begunAt, countedBack);
     }
 
     static ServiceException deletedSinceStart(String name) {

@@ -25,6 +25,9 @@ public interface Deletions {
     /** The same for a client's call, whose date is kept for a while from the second level. */
     CompletableFuture<List<String>> commit(Deletion deletion, long sentAt, long deadline);
 
+    /** When that tenant's deletion was sent, or 0 if that is not kept. */
+    long sentAt(int tenant);
+
     /** Whether the name is free because of a deletion that was sent later than this. */
     boolean hasOvertaken(String name, long sentAt);
 }

@@ -76,11 +76,14 @@ record LocalDeletions(Loop loop, CatalogCopy copy, ControlLink link) implements 
     }
 
     @Override
+    public long sentAt(int tenant) {
+        return copy.catalog().settingDates().of(SettingDates.deletionOf(tenant));
+    }
+
+    @Override
     public boolean hasOvertaken(String name, long sentAt) {
         var former = new DeletionChanges(copy.catalog()).formerHolderOf(name);
-        return former != null
-                && CallOrder.isOvertaken(
-                        sentAt, copy.catalog().settingDates().of(SettingDates.deletionOf(former.tenant())));
+        return former != null && CallOrder.isOvertaken(sentAt, sentAt(former.tenant()));
     }
 
     private CompletableFuture<List<String>> commitAndSpread(long deadline, Change... changes) {
