@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A tenant's policy and recent refusals. */
 record TenantCalls(Tenants tenants, NodeHealth health) {
+    private static final long QUOTA_WAIT_MILLIS = 500;
+
     private record Notice(String kind, String type, String message) {
         static Notice mostlyShared(String type) {
             return new Notice(
@@ -95,11 +97,22 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
         ReadFloors floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
-                        (service, tenant) -> floors.noting(tenant, service.describe(tenant), TenantInfo::position)
-                                .thenCompose(info -> service.historyStarts(tenant)
-                                        .<Supplier<Response>>thenApply(
-                                                starts -> () -> tenant(call, tenant, info, List.of(), starts))))
+                        (service, found) -> withLatestQuota(call, found)
+                                .thenCompose(tenant -> floors.noting(
+                                                tenant, service.describe(tenant), TenantInfo::position)
+                                        .thenCompose(info -> service.historyStarts(tenant)
+                                                .<Supplier<Response>>thenApply(starts ->
+                                                        () -> tenant(call, tenant, info, List.of(), starts)))))
                 .thenApply(Supplier::get);
+    }
+
+    /** On the loop. Without the control group, it is the last that this node has heard of. */
+    private CompletableFuture<TenantEntry> withLatestQuota(Call call, TenantEntry tenant) {
+        long millis = Math.min(QUOTA_WAIT_MILLIS, call.limit().millisLeft() / 2);
+        return tenants.service().within(() -> millis).refreshTenants().handle((_, _) -> {
+            TenantEntry latest = tenants.administration().cachedTenant(tenant.name());
+            return latest != null && latest.id() == tenant.id() ? latest : tenant;
+        });
     }
 
     private CompletableFuture<Response> refusals(Call call) {

@@ -9,6 +9,8 @@ import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.Resolution;
@@ -41,6 +43,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A read is of one position, by the policy of that position, and no older than its connection's last. */
 class ReadPositionsTest {
     private static final long SEEN = 41;
+    private static final TenantInfo INFO =
+            new TenantInfo(Policy.DEFAULT, SEEN, new Counts(0, 0, 0), 1, List.of(1), List.of(), Horizons.NONE, 0, 0);
     private static final String MIXED =
             "{\"lookups\":[{\"tenant\":\"t\",\"identifier\":\"email:a@b.c\",\"at_least\":1}]}";
     private static final List<String> LOOKUPS = List.of(
@@ -103,19 +107,35 @@ class ReadPositionsTest {
                 arguments("/log", "log", new HistoryPage<>(1, () -> List.of(entry), _ -> 0, at -> at)),
                 arguments("/blocked", "read", new BlockedPage(SEEN, List.of(), null)),
                 arguments("/held", "read", new HeldPage(List.of(), null, null, false, SEEN)),
-                arguments(
-                        "",
-                        "describe",
-                        new TenantInfo(
-                                Policy.DEFAULT,
-                                SEEN,
-                                new Counts(0, 0, 0),
-                                1,
-                                List.of(1),
-                                List.of(),
-                                Horizons.NONE,
-                                0,
-                                0)));
+                arguments("", "describe", INFO));
+    }
+
+    @Test
+    void aTenantsQuotaIsNoOlderThanTheCall() {
+        node.answer("refreshTenants", _ -> {
+            node.returns.compute("cachedTenant", (_, old) -> ((TenantEntry) old).withQuota(new Quota(7, 7, 7)));
+            return completedFuture(null);
+        });
+
+        assertThat(quotaShown()).isEqualTo(7);
+    }
+
+    @Test
+    void withoutTheControlGroupItIsTheLastThatTheNodeKnows() {
+        node.returns.compute("cachedTenant", (_, old) -> ((TenantEntry) old).withQuota(new Quota(5, 5, 5)));
+        node.returns.put("refreshTenants", ServiceException.failed(Failure.UNAVAILABLE, "silent"));
+
+        assertThat(quotaShown()).isEqualTo(5);
+    }
+
+    private long quotaShown() {
+        node.returns.put("describe", completedFuture(INFO));
+        node.returns.put("historyStarts", completedFuture(HistoryStarts.of(_ -> 0)));
+        return node.client("key")
+                .get("/v1/tenants/t")
+                .ok()
+                .at("/quota/identifiers")
+                .asLong();
     }
 
     @ParameterizedTest

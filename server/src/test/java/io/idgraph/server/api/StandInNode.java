@@ -72,6 +72,7 @@ final class StandInNode implements AutoCloseable {
     }
 
     StandInNode(HttpLimits limits) throws IOException {
+        returns.put("refreshTenants", completedFuture(null));
         listener = new HttpListener(List.of(loop), limits);
         var backend = new Api.Backend(
                 standIn(IdentityService.class),
