@@ -111,7 +111,7 @@ final class Claims {
         return home.erasures().isErased(end.array, end.offset);
     }
 
-    private boolean hasFloor(End end) {
+    boolean hasFloor(End end) {
         return home.mayRemove() && home.erasures().floorOf(end.array, end.offset) != null;
     }
 

@@ -172,6 +172,9 @@ final class Linker {
             claims.retract(a, b, null, past.afterUnsureLink(link.ts()));
             return null;
         }
+        if (link.hasId() && (claims.hasFloor(a) || claims.hasFloor(b)) && isResent(link)) {
+            return null; // An erasure took the pair of its first delivery.
+        }
         int flags = link.is(Flags.CONFIRMED)
                 ? LinkFlags.CONFIRMED
                 : doubts.include(a, b, past) ? LinkFlags.DOUBTED : LinkFlags.NONE;

@@ -229,9 +229,20 @@ class LookalikeEventsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an ID does not say whether it came before the erasure",
-            withExceptions = AssertionError.class)
+    void aResentLinkThatHerErasureDroppedJoinsNothingOnceSheHasReturned() {
+        Event resent = event(Op.LINK, "l", NOW + 3, PAIR);
+        tenant.apply(
+                event(Op.LINK, "l", NOW, PAIR),
+                event(Op.UNLINK, "u", NOW + 1, PAIR),
+                event(Op.ERASE, "e", NOW + 2, PAIR[0]));
+
+        tenant.apply(resent, link(NOW + 4, PAIR[0]), resent);
+
+        assertThat(tenant.together(PAIR[0], PAIR[1])).isFalse();
+        assertThat(tenant.status(event(Op.LINK, "new", NOW + 5, PAIR))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
     void aNewStampDoesNotJoinHerToHerPhonesNextHolder() {
         String[] old = {PAIR[0], "phone:+14155550163"};
         tenant.apply(

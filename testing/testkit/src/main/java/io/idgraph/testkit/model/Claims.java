@@ -69,6 +69,9 @@ final class Claims {
             retractions.put(keys, new Retraction(link.ts(), last.date(), last.counted(), last.doubted()));
             return;
         }
+        if (claim == null && isResent && (floors.has(keys.stronger()) || floors.has(keys.weaker()))) {
+            return;
+        }
         if (claim == null) {
             claim = claimOf(keys, Long.MIN_VALUE);
             claim.doubted = !link.confirmed() && (retractionOf(keys).doubted() || holds.isDoubtful(claim, subject));
