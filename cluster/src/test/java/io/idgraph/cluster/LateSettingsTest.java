@@ -11,8 +11,11 @@ import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.NetworkConditions;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quota or backup setting never undoes one that was sent after it. */
 class LateSettingsTest extends BackupFixture {
@@ -65,6 +68,19 @@ class LateSettingsTest extends BackupFixture {
         cluster.world.runFor(3_000);
         assertThat(setQuota("n1", tenant, 500, 0)).isNull();
         assertThat(quota()).isEqualTo(500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "tenants serve without the control group", withExceptions = AssertionError.class)
+    void aNodeThatCannotReachTheControlGroupKeepsNoOldQuota() {
+        cluster.world.runFor(2_000);
+        cluster.world.network().isolate(List.of("n2"));
+        cluster.world.runFor(3_000);
+
+        cluster.call("n0", _ -> cluster.node("n0").metering().setQuota(tenant, limitOf(5), Sent.ago(0)));
+
+        assertThat(Stream.ofNullable(cluster.administration("n2").cachedTenant("shop")))
+                .allMatch(known -> known.quota().identifiers() == 5);
     }
 
     @Test
