@@ -14,11 +14,14 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,6 +133,33 @@ class DeletionTest extends PurgeFixture {
                 assertThat(fixture.describe(left).policy().purgeAfterHours()).isEqualTo(5);
             }
         }
+    }
+
+    @Test
+    void aCallBetweenItsHomesStopAndItsEndIsNotToldThatItIsSetAside() {
+        TenantEntry shop = fixture.tenant("shop", 1);
+        cluster.world.runFor(2_000);
+        cluster.nodeMachines().forEach(machine -> machine.drive().setSyncMicros(100_000, 100_000));
+        List<CompletableFuture<?>> feeds = new ArrayList<>();
+        List<CompletableFuture<?>> descriptions = new ArrayList<>();
+
+        feeds.add(cluster.service("n1").awaitChange(shop, fixture.describe(shop).position(), 30_000));
+        var deletion = cluster.service("n0").deleteTenant(shop);
+        while (!deletion.isDone()) {
+            feeds.add(cluster.service("n1").changes(shop, 0, 1));
+            descriptions.add(cluster.service("n1").describe(shop));
+            cluster.world.runFor(10);
+        }
+        cluster.world.runFor(CALL_MILLIS);
+
+        assertThat(failuresOf(feeds)).containsOnly(Failure.UNKNOWN_TENANT);
+        assertThat(failuresOf(descriptions)).containsOnly(Failure.UNAVAILABLE);
+    }
+
+    private static Stream<Failure> failuresOf(List<CompletableFuture<?>> calls) {
+        return calls.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(call -> ServiceException.of(call.exceptionNow()).failure());
     }
 
     @Test

@@ -285,12 +285,12 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int changes) {
-            return history.changes(tenant, after, changes, readDeadline());
+            return unknownIfDeleted(tenant, history.changes(tenant, after, changes, readDeadline()));
         }
 
         @Override
         public CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis) {
-            return changeWatch.await(tenant, seen, waitMillis);
+            return unknownIfDeleted(tenant, changeWatch.await(tenant, seen, waitMillis));
         }
 
         @Override
@@ -366,6 +366,13 @@ public final class Gateway {
             long until = loop.millis() + Math.min(RetractionWalk.MILLIS_MAX, (deadline() - loop.millis()) / 2);
             return new RetractionWalk(loop, until, key -> read(tenant, Query.retractions(ends, key), atLeast))
                     .after(RetractionPage.START);
+        }
+
+        /** A deletion wakes its tenant's followers. They hear that it is gone, unless its name has a successor. */
+        private <T> CompletableFuture<T> unknownIfDeleted(TenantEntry tenant, CompletableFuture<T> read) {
+            return read.exceptionallyCompose(_ -> directory.deletions().covers(tenant.id(), tenant.seed())
+                    ? tenant(tenant.name()).thenCompose(_ -> read)
+                    : read);
         }
 
         private long deadline() {

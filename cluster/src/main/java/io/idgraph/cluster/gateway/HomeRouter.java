@@ -1,6 +1,7 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.recovery.HomeEnds;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
@@ -26,6 +27,7 @@ final class HomeRouter {
     private static final long PAUSE_MILLIS = 10;
     private static final long OVERLOAD_PAUSE_MILLIS = 100;
     private static final long REFRESH_MILLIS = 2_000;
+    private static final long DELETION_WAIT_MILLIS = 4_000;
 
     private final Loop loop;
     private final GroupCalls groups;
@@ -102,11 +104,21 @@ final class HomeRouter {
 
     /** To a shard the two are alike, but a tenant that has ended needs no operator, and its name may have a sound one. */
     private <T> CompletableFuture<T> setAsideUnlessEnded(int tenant, ServiceException setAside, long deadline) {
+        if (HomeEnds.isCauseOf(setAside)) {
+            return failOnceUnlisted(tenant, Math.min(deadline, loop.millis() + DELETION_WAIT_MILLIS));
+        }
         return directory
                 .refresh(Math.min(deadline, loop.millis() + REFRESH_MILLIS))
                 .thenCompose(_ -> directory.cachedTenant(tenant) != null
                         ? CompletableFuture.failedFuture(setAside)
                         : ServiceException.failed(Failure.UNAVAILABLE, "the tenant has just been deleted or replaced"));
+    }
+
+    /** So that the next try finds the deletion done. */
+    private <T> CompletableFuture<T> failOnceUnlisted(int tenant, long deadline) {
+        return directory.cachedTenant(tenant) != null && loop.millis() + PAUSE_MILLIS < deadline
+                ? Futures.sleep(loop, PAUSE_MILLIS).thenCompose(_ -> failOnceUnlisted(tenant, deadline))
+                : ServiceException.failed(Failure.UNAVAILABLE, "the tenant is being deleted");
     }
 
     private enum Target {
@@ -172,7 +184,10 @@ final class HomeRouter {
 
         private CompletableFuture<ByteReader> follow(Address from, int hops, ServiceException error) {
             if (error.failure() == Failure.SET_ASIDE) {
-                return setAsideUnlessEnded(from.tenant(), error, deadline);
+                boolean wouldAwaitItself = method == Method.END_HOME && HomeEnds.isCauseOf(error);
+                return wouldAwaitItself
+                        ? CompletableFuture.failedFuture(error)
+                        : setAsideUnlessEnded(from.tenant(), error, deadline);
             }
             boolean moved = error.failure() == Failure.HOME_MOVED;
             boolean stillOnItsWay = hops > 0 && error.failure() == Failure.UNKNOWN_TENANT;

@@ -54,6 +54,10 @@ public final class HomeEnds {
         return CAUSE.equals(tenant.whySetAside());
     }
 
+    public static boolean isCauseOf(ServiceException setAside) {
+        return String.valueOf(setAside.getMessage()).contains(CAUSE);
+    }
+
     public void start(Calls calls) {
         calls.serve(Method.END_HOME, (_, in, limit) -> end(Address.read(in), Order.read(in), limit));
         context.loop().every(PERIOD_MILLIS, this::finishDeletions);
