@@ -1,4 +1,4 @@
-# No census follows unmarked snapshots (open)
+# No census follows unmarked snapshots (partly open)
 
 - **Found by** the developers, as a second home that goes unseen. A model testing rolled-back disks showed on real nodes that the archive is ignored too.
 - **It showed** when every disk went back unmarked: a tenant served without an archived link and erasure.
@@ -6,5 +6,7 @@
 - **Failed attempt:** a doubt closed the shard, as a loss does, so that a census had to open it. The test passed, but ordinary faults raise doubts too:
   - One of 200 simulator seeds then set a tenant aside as having lost its home, inside the fault model. All 200 pass without the change.
   - After a power loss that one of six nodes did not survive, none of 12 tenants served, where 6 do. A census waits for every shard, and for the archive.
-- **Not tried:** a check of the shard's own archived log before it serves, which gives up if the archive is silent. It would catch the archived writes, though no second home.
-- **Test:** `UnmarkedSnapshotsTest.theTenantDoesNotServeWithoutIt`, expected to fail. None shows the second home.
+- **Fix:** after a doubt a shard counts its log objects again. At level 2 it now reads those that it does not remember, and sets aside each home that has leapt over one of their positions. Its recovery takes the archive's history.
+- **A first version** still archived what such a home had taken since. That passed for the newest history, and the recovery was called exact.
+- **Left:** tenants serve until the archive has answered, since a wait would make every power loss depend on it. A snapshot in that time hides the lost history. Nothing compares the catalog, or finds a second home.
+- **Test:** `UnmarkedSnapshotsTest`. `itServesNothingUntilTheArchiveHasAnswered` is expected to fail.

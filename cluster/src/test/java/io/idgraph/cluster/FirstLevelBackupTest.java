@@ -36,10 +36,7 @@ class FirstLevelBackupTest {
         cluster.world.runFor(10_000);
         List<Drive.Image> backup = disks.backUp();
         disks.write(shop, "login:bob");
-        release.set(Levels.OF_THIS_RELEASE);
-        cluster.nodeMachines().forEach(Machine::kill);
-        cluster.startStopped();
-        finalizeUpgrade();
+        upgrade();
         cluster.wish(new Change.QuotaSet(shop.id(), QUOTA));
         disks.write(shop, "login:eve");
         cluster.write("n1", shop, TestCluster.operator(Op.ERASE, "e", 5, "login:ada"));
@@ -80,6 +77,34 @@ class FirstLevelBackupTest {
         assertThat(Stream.of("login:ada", "login:bob", "login:eve")
                         .filter(person -> disks.idOf(archive.find("shop"), person) != null))
                 .containsExactly("login:bob");
+    }
+
+    @Test
+    void anArchiveThatBeganLaterIsSetOnlyOnceACensusCanReadIt() {
+        disks.write(shop, "login:ada");
+        cluster.world.runFor(10_000);
+        List<Drive.Image> backup = disks.backUp();
+        upgrade();
+        archive.archive();
+        disks.write(shop, "login:bob");
+        cluster.world.runFor(10_000);
+        disks.restore(backup);
+        disks.awaitCensus();
+
+        assertThatThrownBy(disks::setArchive).hasMessageContaining("finalize");
+        finalizeUpgrade();
+        disks.setArchive();
+        cluster.world.runFor(10_000);
+        cluster.recover(shop, RecoveryRequest.WITH_LOSS);
+
+        assertThat(disks.idOf(archive.find("shop"), "login:bob")).isNotNull();
+    }
+
+    private void upgrade() {
+        release.set(Levels.OF_THIS_RELEASE);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+        finalizeUpgrade();
     }
 
     private void finalizeUpgrade() {

@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold restores of copies that do not name the archive, or the folder, which has the rest of their history. */
 class LateArchiveTest extends ColdRestoreFixture {
@@ -150,6 +151,21 @@ class LateArchiveTest extends ColdRestoreFixture {
         setArchive(ARCHIVE);
 
         assertAdaIsNotServed();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a floor does not say that its whole profile went", withExceptions = AssertionError.class)
+    void anErasureSinceTheRestoreTakesWhatOnlyTheArchiveHasOfHer() {
+        restoreFromBeforeArchive(() -> {
+            cluster.write("n1", original, TestCluster.link(2, "login:ada", "cookie:hers"));
+            cluster.world.runFor(10_000);
+        });
+        archiveErasureOfAda();
+        setArchive(ARCHIVE);
+
+        recover("shop", WITH_LOSS);
+
+        assertThat(has("shop", "cookie:hers")).isFalse();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.control.api.TenantEntry;
@@ -11,9 +12,11 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -250,6 +253,31 @@ class LostShardTest extends GrownClusterFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {ARCHIVE, "/new"})
+    void evenIfTheClusterHasBegunAnotherFolderDuringTheStall(String url) {
+        loseAnArchivedWrite();
+        cluster.call("n0", _ -> cluster.node("n0").backups().turnOff(TimeLimit.NONE));
+        moveArchive(url);
+        acceptLossAndAwaitCensus();
+
+        assertThat(verdict().isSound()).isFalse();
+        moveArchive(ARCHIVE);
+        cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
+        assertThat(idOf(cluster.call("n1", service -> service.tenant("t")), "cookie:lost"))
+                .isNotNull();
+    }
+
+    @Test
+    void aRecoveryNamesTheFormerArchiveThatHasTheRest() {
+        loseAnArchivedWrite();
+        acceptLossAndAwaitCensus();
+        moveArchive("/new");
+
+        assertThatThrownBy(() -> cluster.recover(tenant, RecoveryRequest.EXACT))
+                .hasMessageContainingAll("erased people may come back", ARCHIVE);
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"REPORT_FOR_CENSUS", "OBEY_CENSUS", "OPEN_SHARD"})
     void theCensusOutlivesItsTaker(Method step) {
         place(shard, shard);
@@ -313,6 +341,20 @@ class LostShardTest extends GrownClusterFixture {
         cluster.world.runFor(5_000);
         assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
                 .containsExactlyInAnyOrder(slices);
+    }
+
+    private void loseAnArchivedWrite() {
+        place(shard, shard);
+        moveArchive(ARCHIVE);
+        leaveSurvivorBehind();
+        write(tenant, "cookie:lost");
+        cluster.world.runFor(10_000);
+        loseTwoDisks();
+    }
+
+    private void moveArchive(String url) {
+        cluster.call("n0", _ -> cluster.node("n0").backups().set(url, OptionalLong.empty(), TimeLimit.NONE));
+        cluster.world.runFor(10_000);
     }
 
     private void leaveSurvivorBehind() {

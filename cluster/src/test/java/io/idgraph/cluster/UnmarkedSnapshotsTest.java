@@ -1,7 +1,9 @@
 package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.simulated.Drive;
 import java.util.List;
@@ -22,8 +24,40 @@ class UnmarkedSnapshotsTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "no census follows what looks like a power loss", withExceptions = AssertionError.class)
     void theTenantDoesNotServeWithoutIt() {
+        rebootOn(snapshots);
+
+        assertWaits();
+    }
+
+    @Test
+    void aRecoveryBringsItBack() {
+        rebootOn(snapshots);
+        cluster.world.runFor(30_000);
+
+        cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
+
+        assertThat(idOf(cluster.call("n1", service -> service.tenant("t")), "cookie:later"))
+                .isNotNull();
+    }
+
+    @Test
+    void whatItTookWhileTheArchiveWasSilentIsNotDroppedUnasked() {
+        cluster.world.store(ARCHIVE).setUnreachable(true);
+        rebootOn(snapshots);
+        write(tenant, "cookie:since");
+        cluster.world.store(ARCHIVE).setUnreachable(false);
+
+        assertWaits();
+        assertThatThrownBy(() -> cluster.recover(tenant, RecoveryRequest.EXACT)).hasMessageContaining("--yes");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a power loss must not make tenants wait for the archive",
+            withExceptions = AssertionError.class)
+    void itServesNothingUntilTheArchiveHasAnswered() {
+        cluster.world.store(ARCHIVE).setUnreachable(true);
         rebootOn(snapshots);
 
         assertWaits();

@@ -34,9 +34,12 @@ public record OwnFolders(
      * The cluster's earlier folders that were deleted, or lie at another URL. Only other folders show that, since without
      * any the archive may not be mounted.
      */
-    public static CompletableFuture<List<Long>> goneFrom(Archive archive, BackupCatalog catalog) {
+    private static CompletableFuture<List<Long>> goneFrom(Archive archive, BackupCatalog catalog) {
+        return goneAmong(catalog.ownClusters(), archive, catalog);
+    }
+
+    public static CompletableFuture<List<Long>> goneAmong(List<Long> own, Archive archive, BackupCatalog catalog) {
         long written = catalog.setting().cluster();
-        List<Long> own = catalog.ownClusters();
         return archive.clusters()
                 .thenApply(present -> own.stream()
                         .filter(cluster -> cluster != written && !present.isEmpty() && !present.contains(cluster))

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.census;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Fork;
@@ -10,6 +11,7 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.archive.TenantFolder;
 import io.idgraph.cluster.census.ReachSearch.Sought;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.restore.OutlivedForks;
 import io.idgraph.cluster.snapshot.NewEras;
@@ -224,22 +226,45 @@ final class CensusArchive {
                         .toList());
     }
 
+    /** A shard that was stalled when the cluster began its present folder has archived only to an earlier one. */
     private CompletableFuture<Map<Integer, Reach>> inOwnFolders(
             OpenCensus census, List<ShardReport> reports, List<Case> tenants) {
         Archive archive = archives.open(backups.setting().url());
-        return OwnFolders.goneFrom(archive, backups)
-                .thenCompose(gone -> new ReachSearch(archive, census, reports, _ -> Optional.empty())
-                        .find(tenants.stream()
-                                .flatMap(tenant -> Stream.ofNullable(tenant.listed()))
-                                .filter(listed -> !listed.isStandIn())
-                                .map(listed -> new Sought(
-                                        listed.id(),
-                                        ownFoldersOf(listed, gone).toList(),
-                                        ownFoldersOf(listed, gone)
-                                                .map(folder ->
-                                                        new ArchivedBars(archive, folder.cluster(), folder.lineage()))
-                                                .toList()))
-                                .toList()));
+        List<Long> own = backups.ownClusters();
+        List<Long> earlier = reports.stream()
+                .filter(report -> census.covers(report.shard()))
+                .map(ShardReport::archivedUnder)
+                .filter(cluster -> cluster != ArchiveMarks.NO_ARCHIVE && !own.contains(cluster))
+                .distinct()
+                .toList();
+        List<Long> all = Stream.concat(own.stream(), earlier.stream()).toList();
+        return OwnFolders.goneAmong(all, archive, backups).thenCompose(gone -> {
+            Optional<String> doubt = earlier.stream()
+                    .filter(gone::contains)
+                    .findFirst()
+                    .map(cluster -> "the archive " + archive.url() + " lacks the folder " + ArchivePaths.number(cluster)
+                            + ", to which its shard last wrote (run idgraph backup set with the former URL first)");
+            List<Long> left =
+                    all.stream().filter(cluster -> !gone.contains(cluster)).toList();
+            return new ReachSearch(archive, census, reports, latest -> doubt.filter(_ -> latest == 0))
+                    .find(tenants.stream()
+                            .flatMap(tenant -> Stream.ofNullable(tenant.listed()))
+                            .filter(listed -> !listed.isStandIn())
+                            .map(listed -> soughtUnder(left, archive, listed))
+                            .toList());
+        });
+    }
+
+    private static Sought soughtUnder(List<Long> clusters, Archive archive, TenantEntry tenant) {
+        long lineage = tenant.lineage().id();
+        return new Sought(
+                tenant.id(),
+                clusters.stream()
+                        .map(cluster -> new TenantFolder(cluster, lineage))
+                        .toList(),
+                clusters.stream()
+                        .map(cluster -> new ArchivedBars(archive, cluster, lineage))
+                        .toList());
     }
 
     private Stream<TenantFolder> ownFoldersOf(TenantEntry tenant, List<Long> gone) {

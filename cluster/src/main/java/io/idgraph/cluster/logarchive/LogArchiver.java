@@ -179,7 +179,9 @@ public final class LogArchiver {
 
         private CompletableFuture<Void> countObjects(Archives.Destination destination) {
             return LogObjectName.list(destination.archive(), destination.cluster(), shard.id())
-                    .thenApply(LogObjectName::countOf)
+                    .thenCompose(names -> new ForgottenLog(context, shard, destination.archive())
+                            .check(names)
+                            .thenApply(_ -> LogObjectName.countOf(names)))
                     .thenCompose(objects ->
                             shard.propose(new ArchiveMarks.Update(destination.cluster(), objects, true, List.of())));
         }

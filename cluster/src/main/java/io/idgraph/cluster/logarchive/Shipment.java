@@ -10,6 +10,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Verdict;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -137,13 +138,14 @@ final class Shipment {
 
     /**
      * A home that has gone back and is set aside may have run uncertain entries after its leap. In the archive they would
-     * pass for the newest history, and hide the longer one that is there.
+     * pass for the newest history, and hide the longer one that is there. So would those of a fork.
      */
     private boolean mayShip(TenantEntry entry) {
         TenantReplica here = shard.tenantInAnyState(entry.id());
         HomeReplica home = homeOf(entry.id());
         return here != null
                 && here.ref().seed() == entry.seed()
+                && !Verdict.isFork(here.whySetAside())
                 && !(here.whySetAside() != null && home != null && home.hasPendingLeap());
     }
 

@@ -10,6 +10,7 @@ import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.BarsPage;
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.graph.state.Bars;
@@ -29,6 +30,14 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
     /** Why some of the archive's cannot be applied. */
     CompletableFuture<Optional<String>> flawAfter(long position, @Nullable HomeRemains home) {
         List<String> flaws = new ArrayList<>();
+        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
+        if (verdict != null && !verdict.isSound() && verdict.furthest() > keptOf(position, home)) {
+            archives.setting().former().reversed().stream()
+                    .filter(former -> former.cluster() != 0)
+                    .map(BackupSetting.Former::url)
+                    .forEach(url -> flaws.add(
+                            "the former archive " + url + " is read only if you run idgraph backup set with it first"));
+        }
         return patience.with(this::folders)
                 .thenCompose(folders -> Sweep.over(
                         folders,

@@ -39,6 +39,9 @@ public interface Censuses {
 
     CompletableFuture<Void> noteClaim(long era, long deadline);
 
+    /** Saves a verdict outside any census, for the tenant's recovery. Only at the second level. */
+    CompletableFuture<Void> noteFork(int tenant, Verdict verdict, long deadline);
+
     /** Adds those of the keys that are neither known nor revoked, and sets the quotas of these tenants. */
     CompletableFuture<Void> takeBack(List<KeyEntry> keys, Map<Integer, Quota> quotas, long deadline);
 

@@ -69,8 +69,17 @@ public record Verdict(
                 : null;
     }
 
+    /** For a tenant whose shard went back unnoticed, and so had no census. */
+    public static Verdict ofFork(long position, long archived) {
+        return new Verdict(0, position, archived, FORK + "up to position " + archived);
+    }
+
     /** Whether its home and the archive have two histories, so that the home's higher position says nothing. */
     public boolean isForked() {
+        return isFork(cause);
+    }
+
+    public static boolean isFork(@Nullable String cause) {
         return cause != null && cause.startsWith(FORK);
     }
 

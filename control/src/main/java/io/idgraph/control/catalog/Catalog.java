@@ -382,6 +382,7 @@ public final class Catalog {
                 new OldSuccessions(this).reinstate(tenant, inPlaceOf);
             case Change.LossAccepted loss -> new LossChanges(this).accept(loss);
             case Change.ClusterRestored restore -> new LossChanges(this).restored(restore);
+            case Change.ForkFound(int id, var verdict) -> losses.noteFork(id, verdict);
             case Change.EraClaimed(long era) -> losses.eras().noteClaim(era);
             case Change.CensusAsked(int shard) -> losses.askForCensus(shard);
             case Change.CensusEnded(var result) -> new LossChanges(this).endCensus(result);

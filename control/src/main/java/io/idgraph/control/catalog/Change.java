@@ -7,6 +7,7 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.Verdict;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -150,6 +151,9 @@ public sealed interface Change {
     /** A restore or recovery is about to take tenants there. Since level 2. */
     record EraClaimed(long era) implements Change {}
 
+    /** A shard has found that it lacks what it once archived. Since level 2. */
+    record ForkFound(int tenant, Verdict verdict) implements Change {}
+
     /** Does nothing if a change of the same {@link SettingDates subject} that was sent later has come first. From level 2. */
     record Dated(int subject, long sentAt, Change change) implements Change {}
 
@@ -212,6 +216,7 @@ public sealed interface Change {
             case 45 -> new QuotaSet(in.smallVarint(), Quota.read(in));
             case 57 -> new ShardGivenUp(in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in), BackupSetting.read(in));
+            case 67 -> new ForkFound(in.smallVarint(), Verdict.read(in));
             case 66 -> new EraClaimed(in.varint());
             case 61 -> new BackupSetWithCensus(BackupSetting.read(in), BackupSetting.read(in));
             case 85 -> new Dated(Math.toIntExact(in.zigzag()), in.zigzag(), read(in));
@@ -300,6 +305,8 @@ public sealed interface Change {
             case ShardGivenUp(int shard) -> out.u8(57).varint(shard);
             case BackupSet(var before, var setting) ->
                 out.u8(60).add(before::writeTo).add(setting::writeTo);
+            case ForkFound(int tenant, var verdict) ->
+                verdict.writeTo(out.u8(67).varint(tenant));
             case EraClaimed(long era) -> out.u8(66).varint(era);
             case BackupSetWithCensus(var before, var setting) ->
                 out.u8(61).add(before::writeTo).add(setting::writeTo);

@@ -168,6 +168,10 @@ public final class LossRecords {
         }
     }
 
+    void noteFork(int tenant, Verdict verdict) {
+        verdicts.merge(tenant, verdict, Verdict::followedBy);
+    }
+
     void resumeKeys() {
         keysSuspended = false;
         awaitsRevocations = false;

@@ -83,6 +83,11 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
     }
 
     @Override
+    public CompletableFuture<Void> noteFork(int tenant, Verdict verdict, long deadline) {
+        return link.commit(deadline, new Change.ForkFound(tenant, verdict));
+    }
+
+    @Override
     public CompletableFuture<Void> takeBack(List<KeyEntry> keys, Map<Integer, Quota> quotas, long deadline) {
         if (!copy.catalog().losses().holdsAllTenants()) {
             return ServiceException.failed(Failure.UNAVAILABLE, "another node has ended the census");

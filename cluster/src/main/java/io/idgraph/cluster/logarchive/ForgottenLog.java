@@ -1,0 +1,59 @@
+package io.idgraph.cluster.logarchive;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Sweep;
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.history.ArchiveMarks;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.control.api.Levels;
+import io.idgraph.control.api.Verdict;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Compares a shard with the log objects that it does not remember writing. After a power loss its homes have all their
+ * positions. One that has leapt over any is from snapshots that nobody marked, and is set aside.
+ */
+record ForgottenLog(LeaderContext context, Shard shard, Archive archive) {
+    CompletableFuture<Void> check(List<LogObjectName> names) {
+        if (context.directory().level() < Levels.SECOND) {
+            return completedFuture(null);
+        }
+        ArchiveMarks marks = shard.histories().archived();
+        List<LogObjectName> forgotten = names.stream()
+                .filter(name -> name.sequence() >= marks.objectsUnder(name.cluster()))
+                .toList();
+        Map<Integer, Long> lastByTenant = new TreeMap<>();
+        return Sweep.over(forgotten, name -> Archive.flawIn(read(name, lastByTenant)))
+                .thenCompose(_ -> Sweep.over(lastByTenant.entrySet(), last -> judge(last.getKey(), last.getValue())));
+    }
+
+    private CompletableFuture<Void> read(LogObjectName name, Map<Integer, Long> lastByTenant) {
+        return archive.get(name.text())
+                .thenAccept(content -> LogObject.read(content)
+                        .tenants()
+                        .forEach((id, owner) -> lastByTenant.merge(id, owner.lastPosition(), Math::max)));
+    }
+
+    private CompletableFuture<Void> judge(int id, long archived) {
+        return shard.latestEvenIfSetAside(id).thenCompose(_ -> {
+            TenantReplica tenant = shard.tenant(id);
+            HomeReplica home = tenant == null ? null : tenant.ownership().active();
+            if (tenant == null || home == null || !home.hasLost(archived)) {
+                return completedFuture(null);
+            }
+            Verdict verdict = Verdict.ofFork(home.rules().position(), archived);
+            return context.directory()
+                    .censuses()
+                    .noteFork(id, verdict, context.deadline())
+                    .thenCompose(_ -> shard.setAside(tenant.ref(), Objects.requireNonNull(verdict.cause())));
+        });
+    }
+}
