@@ -59,4 +59,5 @@ So the aims of 5 seconds, and of 25 ms for lookups in a flood, are missed.
 - A request keeps all its parsed events until its slowest part ends. With the bodies at the door, a busy node then promotes 50 MB a second or more, and a full collection takes 300 to 600 ms.
 - After a first hiccup the compiler takes 30 to 45% of a core on each node for ten seconds or more.
 - At 1.4 million, lookups take three quarters of one of each node's two cores.
+- [Floods through the Java client](bugs/writers-starve-their-compiler.md) were measured later.
 - A starved machine still delays other tenants. It is the gateway of a sixth of the requests, and a mixed request is answered only when its slowest part ends.

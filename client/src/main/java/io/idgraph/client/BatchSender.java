@@ -1,5 +1,7 @@
 package io.idgraph.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -117,12 +119,18 @@ final class BatchSender {
         ByteBuffer body = ByteBuffer.allocate(
                 events.stream().mapToInt(event -> event.length + 1).sum());
         for (byte[] event : events) {
-            for (byte b : event) {
-                // A tab is white space too, and as wrong as a line break inside a string that is read.
-                body.put(b == '\n' || b == '\r' ? (byte) '\t' : b);
-            }
-            body.put((byte) '\n');
+            body.put(onOneLine(event)).put((byte) '\n');
         }
         return body.array();
+    }
+
+    /** It has no loop of its own: a backlog's many threads in one that is not compiled yet would starve the compiler. */
+    private static byte[] onOneLine(byte[] event) {
+        String text = new String(event, ISO_8859_1);
+        if (text.indexOf('\n') < 0 && text.indexOf('\r') < 0) {
+            return event;
+        }
+        // A tab is white space too, and as wrong as a line break inside a string that is read.
+        return text.replace('\n', '\t').replace('\r', '\t').getBytes(ISO_8859_1);
     }
 }
