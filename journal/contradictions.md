@@ -15,7 +15,7 @@ A model that had written none of them listed 15 pairs. The product should keep t
 | Point liveness probes at `/healthz` | They may, and none is needed |
 | Only two replicas that are down make data unavailable | Broken by a power loss beside a dead node, and listed. The README now says so |
 | `subject` shows all that is kept | Not kept past its limits, which the manual now states. Pages would be a feature |
-| Data moves off a node at 60% | Not examined |
+| Data moves off a node at 60% | Kept, where another node has room and no zone is given up. The alert's 75% is of the graph's limit, which is 80% of `--memory`, so it is the same level. A large tenant is refused before that limit |
 | Every Segment `identify` is confirmed | Not kept on purpose: one with two different emails would merge strangers |
 | `ts` may be 24 hours ahead | Kept. Some events may be 30 days ahead, which the manual now states |
 | A refused event is not applied | Kept. A refused erasure is logged, so that its redelivery is refused too |

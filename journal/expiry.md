@@ -84,7 +84,7 @@ Later, [erasure](erasure.md) closed the horizons after a loss, the check of the 
 - `simulate --expiry replay 11` failed with a retry that "was not due", in a restored copy. A removal had made room in a profile whose earlier split seems to have been still waiting for repair. The plan allows that retry, and the checker allows it only for
   10 seconds after the split. It is not known whether the restore or the checker is wrong. Later changes may have moved it to another seed.
 - A waiting split names one member of its piece. If that member is removed and comes back before repair runs, the held pairs of its new profile are retried if they could link. No run has shown this. [Marking members](bugs/removal-passes-on-retry.md) has since closed it.
-- Nothing tests lookups of many identifiers, some unknown, in a spread tenant under load during a sweep. They may often fall back to pausing the tenant's writes.
+- Lookups of many identifiers, some unknown, might pause a spread tenant's writes during a sweep. None of 2,000 does in `SweptLookupsTest`, on simulated nodes.
 - The barrier at the first horizon has no test of its own. `simulate --expiry` found the need for it in one seed of 40.
 - The remembered times of links from fast clocks are never freed.
 - Erasure can use `Splitter.remove`, `ProfileStore.remove` and `Claims.drop`. But `Claims.drop` forgets a pair's earlier retraction, and so needs a floor that covers the pair's mark.

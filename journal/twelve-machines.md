@@ -114,7 +114,7 @@ The copy went to node 8, which had the most steal time. Nothing suggests that it
 
 1. *A large, busy shard's rebuild may not end under load.* Meanwhile the shard needs both of its replicas for every write, so either one's bad moment stops it. Look first at how long a leader keeps the log for a learner, on a disk with room.
 2. *One whole tenant sets the limit,* with half of the cluster's cores idle. Spreading the largest few is the obvious next run.
-3. *Leaders changed about 80 times in two minutes after the load ended,* and the control group's once, beside a comparison of replicas and the copy. We do not know why.
+3. *Leaders changed about 80 times in two minutes after the load ended,* and the control group's once, beside a comparison of replicas and the copy. We do not know why. Six simulated nodes change none after a flood (`OverloadTest.leadersStayPutOnceAFloodHasEnded`), but they have no steal time.
 
 **What we got wrong.** Two probes never began, because twenty drivers need 40 seconds to read 2,400 tenants and were given 20. That left no time for a probe at 1.5 million, or for a second long run.
 Fifteen seconds contain no checkpoint of the largest shard, so the probe chose too high a rate. And we did not fetch node 9's records just before destroying it.

@@ -18,3 +18,5 @@ and in 0 of 6 with cuts of 4 to 9 seconds. It also happened once after a 4-secon
 `NodeIdClaimsTest.peersThatMetDifferentProcessesDoNotTurnBothAway` shows the two verdicts, and is expected to fail.
 
 **Settled in 0.5.0** by [one identity, one history](../one-identity.md). A process that is turned away gives up its proof, waits for a random time and claims again, so one of the two comes back. `GatekeeperTest.ofTwoProcessesThatWereBothTurnedAwayOneComesBack`.
+
+A duplicate that comes during the node's restart [looks like its replacement](../disks-that-look-alike.md). `NodeIdClaimsTest.aNodeKeepsItsIdFromADuplicateThatComesDuringItsRestart` is expected to fail.

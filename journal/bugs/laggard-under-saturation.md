@@ -27,4 +27,7 @@ A machine that is too slow cannot both keep its replica and leave the others the
 `andWhileTheyComeTwiceAsFastIfNoOtherFollowerCouldTakeOver`, with the same rates and 90 seconds from the other follower's death,
 `otherwiseItsLeaderNamesItForReplacementUntilItRecovers`, and `PlannerTest.aLaggardLosesOneReplicaAtATimeAndGetsNoneBack`. Neither case has been run on real nodes.
 
+A replica under a tenth of the writes' rate is still not waited for (`evenWithASixteenthOfTheirSpeed` is expected to fail). It could be, but the pace would then refuse over 96% of the shard's writes for as long as
+one sick machine ran, where its death would cost none.
+
 In one rolling restart on real nodes, `Pacer` slowed a shard for a node 14 seconds after its start, and writes waited 5 seconds. It now leaves out nodes that are still loading. That restart was not run again.

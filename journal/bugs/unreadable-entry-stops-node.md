@@ -8,4 +8,5 @@
 - **Rejected:**
   - Skipping the entry. It names no tenant to set aside, and a replica cannot know that the others fail too. One of a later release would run it, and they would answer differently.
   - Stopping only its shard. That shard could write no checkpoint, so it would pin the node's shared log until the disk filled, and stop the others later and less plainly.
+- **Still open:** such an entry of the control group stops its three nodes. Without it their catalogs would lack a change that may be a revocation. `WrongEntryTest.norDoesOneOfTheControlGroup` is expected to fail.
 - **Tests:** `WrongEntryTest.anEntryThatNamesNoTenantStopsNoNode` and `itsShardsTenantsCanBeRecoveredAndTheOthersServe`.

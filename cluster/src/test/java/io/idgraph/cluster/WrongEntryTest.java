@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
@@ -56,6 +57,21 @@ class WrongEntryTest {
     void anEntryThatNamesNoTenantStopsNoNode() {
         logUnreadableEntry();
 
+        assertThat(cluster.nodeMachines()).allMatch(Machine::isRunning);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no directory is left that could be set aside", withExceptions = AssertionError.class)
+    void norDoesOneOfTheControlGroup() {
+        String leader = cluster.world
+                .await(cluster.administration("n0").cluster(), 5_000)
+                .controlLeader();
+        var _ = cluster.node(leader)
+                .replicas()
+                .group(0)
+                .propose(new ByteWriter().u8(4).u8(100).toBytes());
+
+        assertThatCode(() -> cluster.world.runFor(5_000)).doesNotThrowAnyException();
         assertThat(cluster.nodeMachines()).allMatch(Machine::isRunning);
     }
 

@@ -31,6 +31,22 @@ class NodeIdClaimsTest {
         assertThat(List.of(onReal.kind(), onDuplicate.kind())).anyMatch(kind -> kind != Verdict.Kind.DUPLICATE_NODE);
     }
 
+    @Test
+    @ExpectedToFail(value = "it looks like a replaced machine that starts again", withExceptions = AssertionError.class)
+    void aNodeKeepsItsIdFromADuplicateThatComesDuringItsRestart() {
+        var peer = new NodeIdClaims();
+        Connection beforeRestart = connection();
+        peer.judge(REAL, beforeRestart, 0);
+        beforeRestart.abort();
+        peer.judge(DUPLICATE, connection(), 10_000);
+
+        var restarted = new Hello("a", REAL.address(), 3, 0, List.of(), false, null);
+        peer.judge(restarted, connection(), 20_000);
+        peer.outlived("a", restarted.process());
+
+        assertThat(peer.judge(restarted, connection(), 20_100).isWelcome()).isTrue();
+    }
+
     private static Hello claim(long process, long uptimeMillis) {
         return new Hello("a", "a:" + process, process, uptimeMillis, List.of(), false, null);
     }

@@ -7,6 +7,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.replication.Group;
 import io.idgraph.server.api.MeteredCluster.Gateway;
 import io.idgraph.server.api.MeteredCluster.Part;
 import io.idgraph.simulated.Machine;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,23 @@ class OverloadTest {
     }
 
     @Test
+    void leadersStayPutOnceAFloodHasEnded() throws IOException {
+        start(6);
+        offer(200, 20);
+        offer(0, 5);
+
+        int changes = 0;
+        for (int second = 0; second < 120; second++) {
+            List<Group> before = leaders().toList();
+            offer(0, 1);
+            changes +=
+                    (int) leaders().filter(leader -> !before.contains(leader)).count();
+        }
+
+        assertThat(changes).isLessThan(cluster.gateways.size() / 2);
+    }
+
+    @Test
     @ExpectedToFail(value = "the windows let the busiest home's loop queue up", withExceptions = AssertionError.class)
     void defaultLookupsStayQuickInAFlood() throws IOException {
         start(6);
@@ -126,6 +145,12 @@ class OverloadTest {
             most = Math.max(most, saved);
         }
         return (int) (most / 3 / EVENTS_PER_REQUEST);
+    }
+
+    private Stream<Group> leaders() {
+        return cluster.gateways.stream()
+                .flatMap(gateway -> gateway.node.replicas().groups().stream())
+                .filter(Group::isLeader);
     }
 
     private void forceElections() {
