@@ -62,7 +62,7 @@ public record Bars(Horizons horizons, List<Floor> floors) {
             }
             boolean isSuppressed = own != null && own.state() == Floor.State.SUPPRESSED;
             boolean isNewer = keptThrough == OTHER_HISTORY ? !isSuppressed : floor.changedAt() > keptThrough;
-            boolean suppresses = own == null || isNewer ? floor.state() == Floor.State.SUPPRESSED : isSuppressed;
+            boolean suppresses = (own == null || isNewer) ? floor.state() == Floor.State.SUPPRESSED : isSuppressed;
             List<Identifier> named = List.of(floor.of().asIdentifier());
             boolean suppressesUndated = suppresses && floor.suppressedAt() == Floor.UNDATED;
             Times times = floor.times();
