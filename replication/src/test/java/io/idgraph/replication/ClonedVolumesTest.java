@@ -3,6 +3,7 @@ package io.idgraph.replication;
 import static io.idgraph.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.platform.Disk;
 import io.idgraph.simulated.Drive;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,23 @@ class ClonedVolumesTest {
         startAtOtherPaths(false);
 
         assertThat(cluster.leaders(0)).isEmpty();
+    }
+
+    @Test
+    void norDoTheyIfTheyHaveOnceRunBesideARehearsal() {
+        for (String node : ABC) {
+            cluster.drive(node).mountAtOtherPath();
+            cluster.drive(node).useOtherPath(true);
+            cluster.start(node);
+        }
+        cloneVolumes();
+        for (String node : ABC) {
+            cluster.drive(node).mountAtOtherPath();
+            cluster.machine(node).start().disk().note(new byte[Disk.NOTE_BYTES]); // The rehearsal's clone is deleted.
+            cluster.drive(node).mountAtOtherPath();
+        }
+
+        volumesThatTheClusterHasLeftDoNotServe();
     }
 
     private void startAtOtherPaths(boolean isEachTwinInUse) {

@@ -41,7 +41,7 @@ final class SyncNote {
 
     private boolean isWithheld;
 
-    /** Whether this directory and a clone have run at once. The note says so by clearing the writer's lowest bit. */
+    /** Whether this directory has started while a clone ran. The note says so by clearing the writer's lowest bit. */
     private boolean ranBesideClone;
 
     SyncNote(Disk disk, String node) {
@@ -72,23 +72,26 @@ final class SyncNote {
     }
 
     /**
-     * A clone with a later segment has run since it was made. If the two have only taken turns, it ran in this one's
-     * place. Otherwise either may be a rehearsal, and only the peers can tell which.
+     * A clone with a later segment has run since it was made. If it has stopped, and never started beside another, it
+     * ran in this one's place. Otherwise either may be a rehearsal, and only the peers can tell which.
      */
     Verdict judge(List<LogSegment> chain) {
         LogSegment newest = chain.getLast();
         Content own = Content.of(disk.lastNote());
         ranBesideClone = own.identity() == newest.link.identity() && own.ranBesideClone();
         boolean hasLaterClone = false;
+        boolean isReplaced = false;
         for (Disk.OtherNote other : disk.otherNotes()) {
             Content note = Content.of(other.bytes());
             if (note.identity() == newest.link.identity() && note.isBy(writer)) {
-                ranBesideClone |= other.isInUse() || note.ranBesideClone();
-                hasLaterClone |= note.segment() > newest.number;
+                boolean isLater = note.segment() > newest.number;
+                ranBesideClone |= other.isInUse();
+                hasLaterClone |= isLater;
+                isReplaced |= isLater && !other.isInUse() && !note.ranBesideClone();
             }
         }
 
-        if (hasLaterClone && !ranBesideClone) {
+        if (isReplaced) {
             return Verdict.REPLACED;
         }
         Verdict byOwn = judgeBy(own, chain);
