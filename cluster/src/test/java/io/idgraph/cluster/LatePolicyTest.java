@@ -110,6 +110,25 @@ class LatePolicyTest {
         assertThat(deleteSentAgo(2_000)).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherReachesASuccessorThatWasRestored(boolean isDeletion) {
+        var fixture = new RestoreFixture(cluster);
+        fixture.loneSnapshot(tenant);
+        long sent = cluster.world.millis();
+        PolicyChange early = sentNow(5, 0);
+        cluster.world.runFor(500);
+        cluster.call("n0", service -> service.deleteTenant("shop"));
+        fixture.restore(RestoreFixture.one("shop", null, 0));
+
+        long age = cluster.world.millis() - sent;
+        assertThat(age).isLessThan(5_000);
+        assertThat(isDeletion ? deleteSentAgo(age) : put("n1", early)).isEqualTo(Failure.UNAVAILABLE);
+
+        assertThat(fixture.describe(fixture.find("shop")).policy().purgeAfterHours())
+                .isEqualTo(168);
+    }
+
     private Failure deleteSentAgo(long millis) {
         TimeLimit call = new TimeLimit() {
             @Override

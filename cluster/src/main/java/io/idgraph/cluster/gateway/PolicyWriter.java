@@ -90,14 +90,17 @@ record PolicyWriter(
             return CompletableFuture.completedFuture(null);
         }
         long sentAt = Objects.requireNonNull(change.origin()).receivedAt();
-        return directory.tenant(name, deadline).thenAccept(_ -> {}).exceptionallyCompose(thrown -> {
-            if (ServiceException.of(thrown).failure() != Failure.UNKNOWN_TENANT) {
-                return CompletableFuture.failedFuture(thrown);
-            }
-            return directory.deletions().hasOvertaken(name, sentAt)
-                    ? deletedMeanwhile(name)
-                    : CompletableFuture.completedFuture(null);
-        });
+        CompletableFuture<TenantEntry> found = directory.tenant(name, deadline);
+        return found.handle((_, thrown) ->
+                        thrown == null || ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT)
+                .thenCompose(isAnswered -> {
+                    if (!isAnswered) {
+                        return found.thenAccept(_ -> {});
+                    }
+                    return directory.deletions().hasOvertaken(name, sentAt)
+                            ? deletedMeanwhile(name)
+                            : CompletableFuture.completedFuture(null);
+                });
     }
 
     CompletableFuture<TenantInfo> change(TenantEntry tenant, PolicyChange change, long deadline) {

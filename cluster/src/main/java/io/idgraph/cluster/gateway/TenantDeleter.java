@@ -9,6 +9,7 @@ import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.CallOrder;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
@@ -34,10 +35,23 @@ record TenantDeleter(
         return directory
                 .refresh(deadline)
                 .thenCompose(_ -> directory.tenant(meant.name(), deadline))
-                .thenApply(tenant -> tenant.requireSameAs(meant))
+                .thenApply(tenant -> requireNoLaterDeletion(tenant.requireSameAs(meant), sentAt))
                 .thenCompose(tenant -> deletionOf(tenant)
                         .thenCompose(deletion -> endHome(tenant, sentAt)
-                                .thenCompose(_ -> directory.deletions().commit(deletion, sentAt, deadline))));
+                                .thenCompose(_ ->
+                                        directory.deletions().commit(deletion, directory.roughMillis(), deadline))));
+    }
+
+    /** A successor that was restored has no date of its own. */
+    private TenantEntry requireNoLaterDeletion(TenantEntry tenant, long sentAt) {
+        if (isLate() && directory.deletions().hasOvertaken(tenant.name(), sentAt)) {
+            throw new ServiceException(Failure.UNAVAILABLE, "a later deletion has overtaken this one");
+        }
+        return tenant;
+    }
+
+    private boolean isLate() {
+        return !CallOrder.isFresh(call.ageMillis(), call);
     }
 
     /** A tenant that is set aside cannot tell its position, and is deleted all the same. */
@@ -54,8 +68,7 @@ record TenantDeleter(
         if (directory.level() < Levels.SECOND) {
             return CompletableFuture.completedFuture(null);
         }
-        HomeRouter.Body order = (out, _) ->
-                new HomeEnds.Order(tenant.seed(), sentAt, !CallOrder.isFresh(call.ageMillis(), call)).writeTo(out);
+        HomeRouter.Body order = (out, _) -> new HomeEnds.Order(tenant.seed(), sentAt, isLate()).writeTo(out);
         return router.toLeader(tenant, Method.END_HOME, order, deadline)
                 .thenAccept(_ -> {})
                 .exceptionallyCompose(

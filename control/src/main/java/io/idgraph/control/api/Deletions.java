@@ -28,6 +28,6 @@ public interface Deletions {
     /** When that tenant's deletion was sent, or 0 if that is not kept. */
     long sentAt(int tenant);
 
-    /** Whether the name is free because of a deletion that was sent later than this. */
+    /** Whether the last deletion of the name was sent later than this. */
     boolean hasOvertaken(String name, long sentAt);
 }

@@ -48,7 +48,7 @@ public final class DeletedTenants {
     }
 
     /** Oldest first. */
-    List<Integer> numbersOf(String name) {
+    public List<Integer> numbersOf(String name) {
         return numbersByName.getOrDefault(name, List.of());
     }
 

@@ -82,8 +82,8 @@ record LocalDeletions(Loop loop, CatalogCopy copy, ControlLink link) implements 
 
     @Override
     public boolean hasOvertaken(String name, long sentAt) {
-        var former = new DeletionChanges(copy.catalog()).formerHolderOf(name);
-        return former != null && CallOrder.isOvertaken(sentAt, sentAt(former.tenant()));
+        List<Integer> former = copy.catalog().deleted().numbersOf(name);
+        return !former.isEmpty() && CallOrder.isOvertaken(sentAt, sentAt(former.getLast()));
     }
 
     private CompletableFuture<List<String>> commitAndSpread(long deadline, Change... changes) {
