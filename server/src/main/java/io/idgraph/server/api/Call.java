@@ -95,25 +95,26 @@ record Call(
     }
 
     /**
-     * Counts the call's time from {@code sent_at}, so that an attempt which its client has given up does nothing. One
-     * without that, which may have lain in the socket while this node stood still, counts from when that began.
+     * Counts the call's time from {@code sent_at}, so that an attempt which its client has given up does nothing. Events
+     * that may have lain in the socket while this node stood still count from when that began, since long bodies are dated ahead.
      */
     void countFromSending(NodeHealth health, Access access) {
         boolean isDated = text("sent_at") != null;
         if (isDated) {
             request.ageTo(Math.clamp(health.nowMillis() - number("sent_at", 0, 0), 0, 2 * TIMEOUT_MILLIS_MAX));
         }
+        boolean hasEvents = access == Access.WRITE || access == Access.SEGMENT;
         Standstill still = request.lastStandstill();
         if (still == null
                 || request.method().equals(HttpMethod.GET)
-                || request.ageMillis() + (isDated ? 0 : BACKLOG_MILLIS) < still.sinceEnd()) {
+                || request.ageMillis() + (isDated && !hasEvents ? 0 : BACKLOG_MILLIS) < still.sinceEnd()) {
             return;
         }
         // Nothing in such a call tells whether another has overtaken it. A client that still waits sends it again.
         if (isAdminsChange(access)) {
             throw HttpError.unavailable("this node stood still while the request may have been waiting; send it again");
         }
-        if (!isDated && (access == Access.WRITE || access == Access.SEGMENT)) {
+        if (hasEvents) {
             request.ageTo(Math.min(still.sinceStart(), 2 * TIMEOUT_MILLIS_MAX));
         }
     }

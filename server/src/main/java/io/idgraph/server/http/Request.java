@@ -145,8 +145,9 @@ public final class Request {
 
     /** For a request that is known to have been on its way for longer than this node has seen. */
     public void ageTo(long millis) {
-        unseenMillis = Math.max(0, millis - ageMillis());
-        waitingSinceNanos -= TimeUnit.MILLISECONDS.toNanos(unseenMillis);
+        long more = Math.max(0, millis - ageMillis());
+        unseenMillis += more;
+        waitingSinceNanos -= TimeUnit.MILLISECONDS.toNanos(more);
     }
 
     /** What {@link #ageTo} has added to its age. */

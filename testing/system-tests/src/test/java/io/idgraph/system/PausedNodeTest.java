@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Calls without a date that have lain in a paused node's socket must not undo later ones. */
+/** Calls that have lain in a paused node's socket must not undo later ones. */
 @Tag("long")
 class PausedNodeTest {
     private static final String SHOP = "/v1/tenants/shop";
@@ -32,6 +32,11 @@ class PausedNodeTest {
                     .tenant("shop");
             shop.put(Map.of());
 
+            Tenant other = IdgraphClient.builder(List.of(cluster.url(2)), key)
+                    .routeToLeaders(false)
+                    .build()
+                    .tenant("other");
+            other.put(Map.of());
             List<Socket> calls;
             signal("STOP", cluster);
             try {
@@ -39,6 +44,11 @@ class PausedNodeTest {
                         send(cluster, "PUT " + SHOP, "{\"purge_after_hours\":5}"),
                         send(cluster, "PUT " + SHOP + "/quota", "{\"identifiers\":1}"),
                         send(cluster, "POST " + SHOP + "/events", "{\"ts\":1,\"identifiers\":[\"login:ada\"]}"),
+                        // As the clients date a long body.
+                        send(
+                                cluster,
+                                "POST /v1/tenants/other/events?sent_at=" + (System.currentTimeMillis() + 60_000),
+                                "{\"ts\":2,\"identifiers\":[\"login:ada\"]}"),
                         send(cluster, "DELETE " + SHOP + "?confirm=shop", ""));
                 Thread.sleep(Duration.ofSeconds(8));
                 Run deletion = Run.of(
