@@ -187,6 +187,13 @@ final class JsonEvents {
             return null;
         }
         String type = segmentTypeOf(value);
+        if (isProperty(value)
+                && values.stream()
+                        .anyMatch(other -> !isProperty(other)
+                                && other.text().contains("@")
+                                && "email".equals(segmentTypeOf(other)))) {
+            return null; // Beside the sender's own address it is a friend's.
+        }
         if (!EXTERNAL.equals(type)) {
             return type + ':';
         }
@@ -200,9 +207,13 @@ final class JsonEvents {
                 : null;
     }
 
+    private static boolean isProperty(Value value) {
+        return foldedPlaceOf(value).startsWith("/properties/");
+    }
+
     private static String textAt(String place, List<Value> values) {
         return values.stream()
-                .filter(value -> value.place().equals(place))
+                .filter(value -> value.place().equalsIgnoreCase(place))
                 .map(Value::text)
                 .findFirst()
                 .orElse("");

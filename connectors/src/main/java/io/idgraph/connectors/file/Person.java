@@ -95,6 +95,10 @@ public final class Person {
             return null;
         }
         Identifier identifier = Identifier.at(normaliser.packed(), 0);
+        // A listed model still shows that its column has unlisted ones.
+        if (normaliser.strictLinkFlaw() != null && !KnownColumns.isDevice(identifier.type())) {
+            return null;
+        }
         return new LinkedId(identifier.type(), identifier.toString());
     }
 }

@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
 
 /** Finds IDs whose rows have other contacts and wholly other names, whatever column tells their systems apart. */
 final class PersonalNames implements FileCheck {
-    private static final int SAMPLE_MAX = 20_000;
+    private static final int SAMPLE_MAX = 50_000;
+    private static final int LOWEST_MAX = 5_000;
     private static final int ROWS_PER_ID_MAX = 8;
 
     /** Fewer may be couples who share an account. */
@@ -39,7 +40,7 @@ final class PersonalNames implements FileCheck {
     }
 
     private final Fields fields;
-    private final Map<String, Sample<List<Named>>> byType = new TreeMap<>();
+    private final Map<String, List<Sample<List<Named>>>> byType = new TreeMap<>();
 
     PersonalNames(Fields fields) {
         this.fields = fields;
@@ -60,14 +61,19 @@ final class PersonalNames implements FileCheck {
     }
 
     private void note(LinkedId id, Named row) {
-        List<Named> seen = row.contacts().isEmpty()
-                ? null
-                : byType.computeIfAbsent(
-                                id.type(), _ -> new Sample<>(SAMPLE_MAX, Brands::numberIn, () -> new ArrayList<>(1)))
-                        .of(id.text());
-        if (seen != null && seen.size() < ROWS_PER_ID_MAX && !seen.contains(row)) {
-            seen.add(row);
+        for (Sample<List<Named>> sample : byType.computeIfAbsent(id.type(), _ -> newSamples())) {
+            List<Named> seen = row.contacts().isEmpty() ? null : sample.of(id.text());
+            if (seen != null && seen.size() < ROWS_PER_ID_MAX && !seen.contains(row)) {
+                seen.add(row);
+            }
         }
+    }
+
+    /** An even one, and one of the lowest numbers, where a small system meets a large one. */
+    private static List<Sample<List<Named>>> newSamples() {
+        return List.of(
+                new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1)),
+                new Sample<>(LOWEST_MAX, Brands::numberIn, () -> new ArrayList<>(1)));
     }
 
     @Override
@@ -78,8 +84,14 @@ final class PersonalNames implements FileCheck {
                 .toList();
     }
 
-    private Optional<String> objection(String type, Sample<List<Named>> sample) {
-        var clashes = new TreeMap<>(sample.kept());
+    @Override
+    public boolean isPartial() {
+        return byType.values().stream().anyMatch(samples -> samples.getFirst().isPartial());
+    }
+
+    private Optional<String> objection(String type, List<Sample<List<Named>>> samples) {
+        var clashes = new TreeMap<String, List<Named>>();
+        samples.forEach(sample -> clashes.putAll(sample.kept()));
         clashes.values().removeIf(rows -> rows.size() < 2);
         int compared = clashes.size();
         clashes.values().removeIf(PersonalNames::anyTwoMayBeOne);

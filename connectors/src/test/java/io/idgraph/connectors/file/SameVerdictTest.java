@@ -112,6 +112,7 @@ class SameVerdictTest {
     @ValueSource(
             strings = {
                 "{'type':'track','userId':'u%d','properties':{'source':'s%2$d','email':'friend%2$d@x.org'}}",
+                "{'type':'identify','userId':'u%d','traits':{'email':'u%1$d@x.org'},'properties':{'email':'friend%2$d@x.org'}}",
                 "{'type':'group','userId':'known%2$d','traits':{'email':'firm%1$d@x.org'}}",
                 "{'type':'identify','userId':'u%2$d','context':{'externalIds':[{'id':'f%1$d','type':'firm','collection':'accounts'},{'id':'k%2$d','type':'card','collection':'users'}]}}",
                 "{'identifiers':['login:u%d','email:friend%d@x.org']}",
@@ -182,6 +183,28 @@ class SameVerdictTest {
                 .collect(joining("\n"));
 
         assertThat(objections(lines, Format.SEGMENT, "")).anyMatch(it -> it.contains("staff"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'Type':'identify','UserId':'clerk','Traits':{'Email':'p%d@x.org'}}",
+                "{'type':'identify','userId':'clerk','traits':{'email':'naotem@gmail.com','phone':'+1415867%04d'}}"
+            })
+    void neitherCapitalsNorFillersHideStaff(String event) throws IOException {
+        String lines = IntStream.range(0, 60).mapToObj(event::formatted).collect(joining("\n"));
+
+        assertThat(objections(lines, Format.SEGMENT, "")).anyMatch(it -> it.contains("staff"));
+    }
+
+    @Test
+    void aSecondSystemIsFoundAmongTheHighestNumbersToo() throws IOException {
+        String file = csv(
+                "user_id,email,own,first_name,last_name",
+                25_010,
+                i -> "%d,%s,,%s".formatted(i < 25_000 ? i : i - 10, email(i), i < 25_000 ? "Ines,Costa" : "Li,Wei"));
+
+        assertThat(objections(file, Format.CSV, "card")).anyMatch(it -> it.contains("several people"));
     }
 
     @Test
