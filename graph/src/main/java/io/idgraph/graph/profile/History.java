@@ -24,14 +24,17 @@ public final class History {
     /** An unsure link has named this login or email, so its seen time may be ahead. */
     public static final long SEEN_UNSURE = 1 << 19;
 
-    /** An email was held apart from this login, as a second contact or another's, and may be her own. It is never cleared. */
+    /** This login has named an email that somebody else had first. Like the next two, it is never cleared. */
+    public static final long LOST_EMAIL = 1L << 61;
+
+    /** An email was held apart from this login as unconfirmed, or this email from a login that had none. */
     public static final long HELD_EMAIL = 1L << 62;
 
     public static final long HELD_PHONE = 1L << 63;
 
-    private static final long HELD = HELD_EMAIL | HELD_PHONE;
-    /** In the stored form those two follow the other flags. */
-    private static final int HELD_SHIFT = 42;
+    private static final long HELD = LOST_EMAIL | HELD_EMAIL | HELD_PHONE;
+    /** In the stored form those three follow the other flags. */
+    private static final int HELD_SHIFT = 41;
 
     private static final long LOGINS = 3 | 7 << 10;
     private static final long EMAILS = 3 << 2 | 7 << 13;

@@ -270,8 +270,8 @@ final class Linker {
         if (reason == null) {
             return joiner.link(a, b, before, trial, released);
         }
-        watch.flagLoginBeside(a, trial.contactsHeldFrom(a, b, reason));
-        watch.flagLoginBeside(b, trial.contactsHeldFrom(b, a, reason));
+        watch.flagPersonBeside(a, trial.contactsHeldFrom(a, b, reason));
+        watch.flagPersonBeside(b, trial.contactsHeldFrom(b, a, reason));
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, claim) : claim.is(Claim.CUT) ? claim.block() : 0;
         return claims.hold(

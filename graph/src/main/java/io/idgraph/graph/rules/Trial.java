@@ -56,19 +56,22 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
                         && first.profile().count(Kind.LOGIN) + second.profile().count(Kind.LOGIN) > 0);
     }
 
-    /** The flags of {@link History} that the login at one end gets if the pair is held for this reason. */
-    long contactsHeldFrom(Party customer, Party other, HoldReason reason) {
-        if (!limits.edition().isAtLeast(Edition.FIFTH) || customer.profile().count(Kind.LOGIN) == 0) {
+    /** The flags of {@link History} that the login at one end, or else the email, gets if the pair is held for this reason. */
+    long contactsHeldFrom(Party own, Party other, HoldReason reason) {
+        if (!limits.edition().isAtLeast(Edition.FIFTH)) {
             return 0;
         }
-        if (customer.kind() == Kind.LOGIN && lostItsContact(reason)) {
-            return other.kind() == Kind.EMAIL ? History.HELD_EMAIL : History.HELD_PHONE;
+        if (own.kind() == Kind.LOGIN && lostItsEmail(reason)) {
+            return History.LOST_EMAIL;
         }
         if (reason != HoldReason.UNCONFIRMED || !bringsASecond()) {
             return 0;
         }
-        return (other.profile().count(Kind.EMAIL) > 0 ? History.HELD_EMAIL : 0)
-                | (limits.bothBring(customer.profile(), other.profile(), Kind.PHONE) ? History.HELD_PHONE : 0);
+        if (!has(own, Kind.LOGIN)) {
+            return has(other, Kind.LOGIN) && gainsItsFirst(Kind.EMAIL, other, own) ? History.HELD_EMAIL : 0;
+        }
+        return (has(other, Kind.EMAIL) ? History.HELD_EMAIL : 0)
+                | (has(other, Kind.PHONE) && has(own, Kind.PHONE) ? History.HELD_PHONE : 0);
     }
 
     /** Whether it is cut, and neither end's profile has since gained anything but uncut browsers. */
@@ -157,30 +160,36 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
         if (!limits.edition().isAtLeast(Edition.FIFTH)) {
             return isASecond(first) || isASecond(second);
         }
-        return bothHaveAContact()
-                || (!lostItsContact(claim.reason())
-                        && (wouldPassAHeldContact(first, second) || wouldPassAHeldContact(second, first)));
+        return bothHaveAContact() || wouldPassAHeldClaim(first, second) || wouldPassAHeldClaim(second, first);
     }
 
-    /** Whether it is a login's pair with an email or phone that somebody else had first. */
-    private boolean lostItsContact(@Nullable HoldReason reason) {
+    /** Whether it is a login's pair with an email that somebody else had first. */
+    private boolean lostItsEmail(@Nullable HoldReason reason) {
         return (reason == HoldReason.TYPE_LIMIT || reason == HoldReason.SHARED)
                 && first.kind() == Kind.LOGIN
-                && second.kind().isContact();
+                && second.kind() == Kind.EMAIL;
     }
 
-    /** Otherwise a gift's recipient would take the place of her own email or phone while that is held. */
-    private static boolean wouldPassAHeldContact(Party customer, Party other) {
-        return customer.profile().count(Kind.LOGIN) > 0
-                && ((gainsItsFirst(Kind.EMAIL, customer, other)
-                                && customer.person().is(History.HELD_EMAIL)
-                                && !customer.person().isMatchedWith(other.person()))
-                        || (gainsItsFirst(Kind.PHONE, customer, other)
-                                && customer.person().is(History.HELD_PHONE)));
+    /** Otherwise a gift's recipient or giver would take the place of a right pair while that is held. */
+    private boolean wouldPassAHeldClaim(Party own, Party other) {
+        if (!has(own, Kind.LOGIN)) {
+            return has(own, Kind.EMAIL) && has(other, Kind.LOGIN) && waitsForAnother(own, other, History.HELD_EMAIL);
+        }
+        long emails = History.HELD_EMAIL | (lostItsEmail(claim.reason()) ? 0 : History.LOST_EMAIL);
+        return (gainsItsFirst(Kind.EMAIL, own, other) && waitsForAnother(own, other, emails))
+                || (gainsItsFirst(Kind.PHONE, own, other) && own.person().is(History.HELD_PHONE));
+    }
+
+    private static boolean waitsForAnother(Party own, Party other, long anyOfFlags) {
+        return own.person().is(anyOfFlags) && !own.person().isMatchedWith(other.person());
     }
 
     private static boolean gainsItsFirst(Kind kind, Party end, Party other) {
-        return other.profile().count(kind) > 0 && end.profile().count(kind) == 0;
+        return has(other, kind) && !has(end, kind);
+    }
+
+    private static boolean has(Party end, Kind kind) {
+        return end.profile().count(kind) > 0;
     }
 
     private boolean bothHaveAContact() {

@@ -72,11 +72,13 @@ final class Watch {
         }
     }
 
-    void flagLoginBeside(End end, long flags) {
+    void flagPersonBeside(End end, long flags) {
         if (flags != 0) {
             profiles.willChange(end.draft());
-            int login = end.profile().seniors().oldest(Seniors.Role.LOGIN);
-            end.profile().setHistory(login, end.profile().history(login) | flags);
+            Profile profile = end.profile();
+            int person =
+                    profile.seniors().oldest(profile.count(Kind.LOGIN) > 0 ? Seniors.Role.LOGIN : Seniors.Role.EMAIL);
+            profile.setHistory(person, profile.history(person) | flags);
         }
     }
 

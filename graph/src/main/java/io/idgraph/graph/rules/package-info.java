@@ -9,7 +9,7 @@
  *       email that already had an email (or a phone) among itself and its partners, and the pair brings another. It is
  *       also in doubt if either is introduced to somebody else. A confirmed link or a release ends the doubt. A link on
  *       a later day links the pair but leaves the doubt.
- *   <li>Once an unblocked email or phone has been held apart from a login, a first one of that type needs confirming too,
+ *   <li>Once a second contact or another's email is held apart from a login, a first one of that type needs confirming too,
  *       unless it is the first email that the login ever had.
  *   <li>The pair that introduces a login to an email is <i>provisional</i>, as is each weak pair that is then linked
  *       inside their profile, or inside what a block of either has left. A released pair never is.

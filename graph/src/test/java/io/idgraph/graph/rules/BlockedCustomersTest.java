@@ -169,6 +169,35 @@ class BlockedCustomersTest extends BlockStory {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "two browsers link for good while both people are away",
+            withExceptions = AssertionError.class)
+    void blocksOfBothDoNotMakeAnIntroductionFinal() {
+        tenant.apply(link(1, LOGIN, "cookie:c"), link(1, FRIEND, "cookie:c"));
+        send(Op.BLOCK, LOGIN, FRIEND);
+        tenant.apply(link(2, FRIEND, "cookie:c", TABLET));
+        rejoin(FRIEND);
+        rejoin(LOGIN);
+
+        tenant.apply(link(9, "login:bob", "cookie:c", TABLET));
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a blocked placeholder and then her own are the same",
+            withExceptions = AssertionError.class)
+    void noGiftPassesAFirstEmailThatCameWhileItWasBlocked() {
+        send(Op.BLOCK, EMAIL);
+
+        tenant.apply(link(2, LOGIN, EMAIL), link(3, LOGIN, FRIEND));
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
+    @Test
     void sheJoinsByHerPhoneToo() {
         signInWhileHerEmailIsBlocked(LOGIN);
         assertBobDoesNotGet(EMAIL);

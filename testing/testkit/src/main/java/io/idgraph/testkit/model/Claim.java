@@ -69,11 +69,11 @@ final class Claim {
         return reason != null;
     }
 
-    /** Whether it is a login's pair with an email or phone that somebody else had first. */
-    boolean hasLostAContact() {
+    /** Whether it is a login's pair with an email that somebody else had first. */
+    boolean hasLostAnEmail() {
         return (reason == HoldReason.TYPE_LIMIT || reason == HoldReason.SHARED)
                 && first.is("login")
-                && second.isEmailOrPhone();
+                && second.is("email");
     }
 
     boolean isApart() {

@@ -183,6 +183,8 @@ final class Claims {
             if (reason == HoldReason.UNCONFIRMED && login != null) {
                 claim.doubted = true;
                 login.heldContacts.addAll(holds.contactsHeldFrom(end, claim));
+            } else if (reason == HoldReason.UNCONFIRMED && holds.keepsAFirstEmailOut(end, claim)) {
+                Objects.requireNonNull(end.profile.oldestEmail).heldContacts.add("login");
             }
         }
         claim.reason = reason;
@@ -243,9 +245,9 @@ final class Claims {
         }
         if (reason != null) {
             hold(claim, reason);
-            if (claim.hasLostAContact()) {
+            if (claim.hasLostAnEmail()) {
                 Objects.requireNonNull(claim.first.profile.oldestLogin)
-                        .heldContacts
+                        .lostContacts
                         .add(claim.second.kind);
             }
         } else if (claim.returns() && !released) {

@@ -67,24 +67,35 @@ record Holds(Policy policy) {
                 .toList();
     }
 
+    boolean keepsAFirstEmailOut(Member guest, Claim claim) {
+        Profile other = claim.otherThan(guest).profile;
+        return bringsASecond(claim)
+                && guest.profile.count("email") > 0
+                && other.count("login") > 0
+                && other.count("email") == 0;
+    }
+
     private boolean bringsASecond(Claim claim) {
-        return bothHaveAContact(claim)
-                || (!claim.hasLostAContact()
-                        && claim.ends().stream()
-                                .anyMatch(end -> passesAHeldContact(end.profile, claim.otherThan(end).profile)));
+        return bothHaveAContact(claim) || claim.ends().stream().anyMatch(end -> passesAHeldClaim(end, claim));
     }
 
     private boolean bothHaveAContact(Claim claim) {
         return together(claim, "email") + together(claim, "phone") > 0;
     }
 
-    private static boolean passesAHeldContact(Profile own, Profile other) {
-        Member login = own.oldestLogin;
-        Member person = other.oldestLogin != null ? other.oldestLogin : other.oldestEmail;
-        return login != null
-                && login.heldContacts.stream()
-                        .filter(kind -> own.count(kind) == 0 && other.count(kind) > 0)
-                        .anyMatch(kind -> kind.equals("phone") || !Objects.equals(person, login.match));
+    private static boolean passesAHeldClaim(Member end, Claim claim) {
+        Profile other = claim.otherThan(end).profile;
+        Member person = personOf(end.profile);
+        return person != null
+                && Stream.concat(
+                                person.heldContacts.stream(),
+                                person.lostContacts.stream().filter(_ -> !claim.hasLostAnEmail()))
+                        .filter(kind -> end.profile.count(kind) == 0 && other.count(kind) > 0)
+                        .anyMatch(kind -> kind.equals("phone") || !Objects.equals(personOf(other), person.match));
+    }
+
+    private static @Nullable Member personOf(Profile profile) {
+        return profile.oldestLogin != null ? profile.oldestLogin : profile.oldestEmail;
     }
 
     /** For a pair between two profiles. */

@@ -29,7 +29,10 @@ final class Member {
     /** Its linked and held pairs, by their other ends. */
     final Map<Member, Claim> claims = LinkedHashMap.newLinkedHashMap(1);
 
-    /** For a login, the kinds of contact that were held apart from it as unconfirmed. */
+    /** For a login, the kinds of contact that it has named, and somebody else had first. */
+    final Set<String> lostContacts = HashSet.newHashSet(0);
+
+    /** For a login or a guest's email, the kinds that were held apart from it as unconfirmed. */
     final Set<String> heldContacts = HashSet.newHashSet(0);
 
     /** As answers spell it. */
