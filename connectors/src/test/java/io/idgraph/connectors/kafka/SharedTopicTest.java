@@ -106,7 +106,11 @@ class SharedTopicTest extends FeedFixture {
     @Test
     @ExpectedToFail(value = "a waiting tenant's records are kept only in Kafka", withExceptions = AssertionError.class)
     void retentionCostsAWaitingTenantNothing() {
-        aTenantThatRetentionOvertakesGoesOnFromTheOldestRecord();
+        produce("a", 1_000);
+        steps(10);
+        kafka.deleteBefore(well, 900);
+
+        serve(10, "a");
 
         assertThat(logs).isEqualTo(produced);
     }
