@@ -19,6 +19,10 @@ class ClonedVolumesTest {
 
     @BeforeEach
     void cloneVolumes() {
+        stopAndClone();
+    }
+
+    private void stopAndClone() {
         cluster.write(1);
         ABC.forEach(node -> cluster.machine(node).kill());
         volumes = ABC.stream().map(node -> cluster.drive(node).copy()).toList();
@@ -46,6 +50,10 @@ class ClonedVolumesTest {
 
     @Test
     void volumesThatTheClusterHasLeftDoNotServe() {
+        assertNoLeaderAfterAMoveAndAReturn();
+    }
+
+    private void assertNoLeaderAfterAMoveAndAReturn() {
         startAtOtherPaths(false);
         cluster.write(3);
 
@@ -61,14 +69,14 @@ class ClonedVolumesTest {
             cluster.drive(node).useOtherPath(true);
             cluster.start(node);
         }
-        cloneVolumes();
+        stopAndClone();
         for (String node : ABC) {
             cluster.drive(node).mountAtOtherPath();
             cluster.machine(node).start().disk().note(new byte[Disk.NOTE_BYTES]); // The rehearsal's clone is deleted.
             cluster.drive(node).mountAtOtherPath();
         }
 
-        volumesThatTheClusterHasLeftDoNotServe();
+        assertNoLeaderAfterAMoveAndAReturn();
     }
 
     private void startAtOtherPaths(boolean isEachTwinInUse) {

@@ -19,6 +19,10 @@ class RestartedGatewayTest {
     @ParameterizedTest
     @ValueSource(ints = {700, 1_000, 1_500})
     void aReceiptOutlastsItsCallWhileItsNodeKeepsRestarting(int millisPerStart) {
+        assertReceiptOutlastsStartsEvery(millisPerStart);
+    }
+
+    private void assertReceiptOutlastsStartsEvery(int millisPerStart) {
         RequestId first = startAndWrite();
         for (int millis = millisPerStart; millis <= 7_000; millis += millisPerStart) {
             world.runFor(millisPerStart);
@@ -33,7 +37,7 @@ class RestartedGatewayTest {
             value = "lives are forgotten by their number, and not their age",
             withExceptions = AssertionError.class)
     void andWhileItStartsFourTimesInTwoSeconds() {
-        aReceiptOutlastsItsCallWhileItsNodeKeepsRestarting(100);
+        assertReceiptOutlastsStartsEvery(100);
     }
 
     @Test
