@@ -9,5 +9,6 @@
 | After a restore of copies from before `upgrade finalize` | Level 1 has no second census | It is refused until the finalize, if level 2 has archived those tenants there |
 
 - **Cost.** In the first case a tenant may need `--yes` though it has lost nothing.
-- **Tests.** `LostShardTest.evenIfTheClusterHasBegunAnotherFolderDuringTheStall`, the one after it, and
+- **Tests.** `LostShardTest.evenIfTheClusterHasBegunAnotherFolderDuringTheStall`, the one after it,
+  `LateArchiveTest.aRecoveryNamesTheArchiveThatTheRestoredClusterHasLeft`, and
   `FirstLevelBackupTest.anArchiveThatBeganLaterIsSetOnlyOnceACensusCanReadIt`.

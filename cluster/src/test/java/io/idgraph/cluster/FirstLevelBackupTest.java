@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cold backup from before an upgrade was finalized is restored beside an archive from after that. */
 class FirstLevelBackupTest {
@@ -98,6 +100,25 @@ class FirstLevelBackupTest {
         cluster.recover(shop, RecoveryRequest.WITH_LOSS);
 
         assertThat(disks.idOf(archive.find("shop"), "login:bob")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a recovery ends its log before the upgrade", withExceptions = AssertionError.class)
+    void aTenantThatWasMadeAfterTheCopiesIsRestoredUpToTheUpgrade() {
+        archive.archive();
+        cluster.world.runFor(10_000);
+        List<Drive.Image> backup = disks.backUp();
+        disks.write(archive.tenant("young", 1), "login:bob");
+        archive.snapshotAll();
+        upgrade();
+        cluster.world.runFor(10_000);
+        disks.restore(backup);
+        disks.awaitCensus();
+
+        var withConsent = new RestoreRequest(
+                RestoreFixture.URL, "young", RestoreRequest.END, RestoreRequest.END, null, 0, 0, false, true);
+
+        assertThat(archive.failureOf(withConsent)).isNull();
     }
 
     private void upgrade() {

@@ -38,6 +38,16 @@ class LateArchiveTest extends ColdRestoreFixture {
     }
 
     @Test
+    void aRecoveryNamesTheArchiveThatTheRestoredClusterHasLeft() {
+        archiveErasureOfAda();
+        restoreBackup();
+        setArchive("/other");
+
+        assertThatThrownBy(() -> recover("shop", EXACT))
+                .hasMessageContainingAll("erased people may come back", ARCHIVE);
+    }
+
+    @Test
     void aDeletionInTheMovedArchiveHolds() {
         setArchive("/other");
         delete(archive, "shop");

@@ -33,7 +33,7 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
         Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
         if (verdict != null && !verdict.isSound() && verdict.furthest() > keptOf(position, home)) {
             archives.setting().former().reversed().stream()
-                    .filter(former -> former.cluster() != 0)
+                    .filter(former -> former.sources().isEmpty())
                     .map(BackupSetting.Former::url)
                     .forEach(url -> flaws.add(
                             "the former archive " + url + " is read only if you run idgraph backup set with it first"));
