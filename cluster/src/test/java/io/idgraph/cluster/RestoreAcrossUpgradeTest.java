@@ -97,7 +97,8 @@ class RestoreAcrossUpgradeTest {
                 .limit(op == Op.ERASE || op == Op.BLOCK ? 1 : random.nextInt(2, 4))
                 .toArray(String[]::new);
         long ts = cluster.world.machine("n0").wallMillis() - (random.nextInt(4) == 0 ? random.nextLong(9 * DAY) : 0);
-        int flags = random.nextInt()
+        int half = random.nextInt();
+        int flags = half
                 & random.nextInt()
                 & switch (op) {
                     case LINK -> Flags.CONFIRMED | Flags.UNSURE;

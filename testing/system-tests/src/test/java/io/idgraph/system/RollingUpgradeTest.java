@@ -13,10 +13,13 @@ import io.idgraph.client.Profile;
 import io.idgraph.client.Tenant;
 import io.idgraph.testkit.Workers;
 import io.idgraph.testkit.clients.Exercise;
+import io.idgraph.testkit.clients.Script;
 import io.idgraph.testkit.clients.Subject;
+import io.idgraph.testkit.clients.TinyScript;
 import io.idgraph.testkit.clients.Trial;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.Replicas;
+import io.idgraph.testkit.model.Policy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,14 +102,34 @@ class RollingUpgradeTest {
         run("backup", "set", archive).succeeded();
         client.tenant("archived").put(Map.of("partitions", 2));
 
-        underApplications(() -> {
+        List<Subject> spanning = Stream.of(1, 4)
+                .map(partitions -> new Subject("spanning-" + partitions, partitions, new PlainScript(), Long.MAX_VALUE))
+                .toList();
+
+        underApplications(() -> underChecker(spanning, () -> {
             underLastReleasesChecker(() -> goForwardBackAndForward(() -> {
                 LastRelease.check(cluster, 20_000);
                 changeAndRestore(archive);
             }));
             finalizeUpgrade();
             underChecker(this::tryToGoBack);
-        });
+        }));
+
+        for (Subject subject : spanning) {
+            Tenant source = client.tenant(subject.tenant());
+            String copy = "copy-" + subject.tenant();
+            run(
+                            "restore",
+                            archive,
+                            "-t",
+                            subject.tenant(),
+                            "--to",
+                            "" + source.info().position(),
+                            "--as",
+                            copy)
+                    .succeeded();
+            assertThat(profilesOf(client.tenant(copy))).isEqualTo(profilesOf(source));
+        }
 
         changeAndRestore(archive);
         run("backup", "now").succeeded();
@@ -159,6 +182,19 @@ class RollingUpgradeTest {
         cluster.awaitServing(List.of(0, 1, 2));
     }
 
+    /** The model knows only this release's rules. Under a bare cap, those of the last are the same. */
+    private record PlainScript() implements Script {
+        @Override
+        public List<Policy> policies() {
+            return List.of(Policy.cappedAt(7), Policy.cappedAt(24));
+        }
+
+        @Override
+        public Part partOf(int client) {
+            return new TinyScript(1).partOf(client);
+        }
+    }
+
     private void changeAndRestore(String archive) {
         Tenant tenant = client.tenant("archived");
         long now = System.currentTimeMillis();
@@ -203,8 +239,11 @@ class RollingUpgradeTest {
     }
 
     private void underChecker(Executable steps) throws Throwable {
-        List<Subject> subjects =
-                Subject.usual("check-", 1, new Subject.Shoppers(5_000, 25, Long.MAX_VALUE), Long.MAX_VALUE);
+        underChecker(
+                Subject.usual("check-", 1, new Subject.Shoppers(5_000, 25, Long.MAX_VALUE), Long.MAX_VALUE), steps);
+    }
+
+    private void underChecker(List<Subject> subjects, Executable steps) throws Throwable {
         try (var api = new Api(cluster.urls(), cluster.adminKey(), null);
                 Trial trial = Trial.start(api, subjects, new Exercise.Crowd(1, REST))) {
             steps.execute();
