@@ -103,6 +103,19 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
+    @ExpectedToFail(value = "it still counts as her first email", withExceptions = AssertionError.class)
+    void aRevertedEmailDoesNotReturnThroughHerCard() {
+        long from = graph.link(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, ADA, "card:1");
+        graph.link(GOOD, EVE, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
     void noGiftTakesThePlaceOfHerEmailThatAWrongOneHeld() {
         long from = graph.link(BAD, ADA, "email:wrong@gmail.com");
         graph.link(GOOD, ADA, HERS);

@@ -1,16 +1,22 @@
 package io.idgraph.graph.rules;
 
+import static io.idgraph.graph.rules.LocalTenant.event;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.PolicyChange;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Faults whose first fixes were undone, since they gave a customer her gift's recipient. */
+/** Stories in which a customer's own contact and a stranger's compete. */
 class OpenSecondContactsTest {
     private static final long NOW = 1_767_225_600_000L;
     private static final String ADA = "login:ada";
     private static final String EMAIL = "email:ada@example.com";
+
+    private static final String FRIEND = "email:friend@example.com";
 
     private final LocalTenant tenant = new LocalTenant();
 
@@ -24,6 +30,36 @@ class OpenSecondContactsTest {
         tenant.repair();
 
         assertThat(tenant.together(ADA, guest)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "the fourth edition did not note the hold")
+    void anEmailThatWasHeldBeforeTheUpgradeKeepsItsPlace() {
+        String wrong = "email:wrong@example.com";
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
+        tenant.apply(link(NOW, ADA, wrong), link(NOW, ADA, EMAIL));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW + 1));
+
+        tenant.apply(event(Op.UNLINK, "u", NOW + 2, ADA, wrong), link(NOW + 3, ADA, FRIEND));
+
+        assertThat(tenant.together(ADA, FRIEND)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "each email that was another's is retried as her first")
+    void aRecipientStaysOutWhileHerOwnEmailIsAnothersToo() {
+        tenant.apply(
+                link(NOW, "login:cy", EMAIL),
+                link(NOW, "login:bob", FRIEND),
+                link(NOW, ADA, EMAIL),
+                link(NOW, ADA, FRIEND));
+
+        tenant.apply(event(Op.BLOCK, "b", NOW + 1, "login:bob"));
+        tenant.repair();
+
+        assertThat(tenant.together(ADA, FRIEND)).isFalse();
     }
 
     @Test
