@@ -94,12 +94,21 @@ final class Recovery {
                     remains.requireSetAside();
                     return request.discards() ? discard(remains) : rebuild(remains);
                 })
+                .exceptionallyCompose(this::explainIfOvertaken)
                 .whenComplete((_, thrown) -> {
                     archived().close();
                     if (thrown != null && standIn != null) {
                         Futures.detach(standIns.giveUp(standIn, context.deadline()));
                     }
                 });
+    }
+
+    /** Another leader's run may have ended meanwhile. The records that it freed are no loss. */
+    private CompletableFuture<RecoveryProgress> explainIfOvertaken(Throwable thrown) {
+        return context.directory().isReplaced(tenant.id(), tenant.seed())
+                ? ServiceException.failed(
+                        Failure.CONFLICT, "the tenant has been recovered or deleted meanwhile; see idgraph status")
+                : CompletableFuture.failedFuture(thrown);
     }
 
     private CompletableFuture<RecoveryProgress> discard(Remains found) {

@@ -80,6 +80,11 @@ class SimulationTest {
         assertThat(Simulation.drill(9_600_360, null).failure()).isNull();
     }
 
+    @Test
+    void aRecoveryThatAnotherHasOvertakenReportsNoLoss() {
+        assertThat(Simulation.drill(9_900_029, null).failure()).isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void aSeedReplaysExactlyWithOrWithoutATrace(long seed) {
