@@ -76,10 +76,7 @@ public final class Households {
         SortedMap<Long, String> left = new TreeMap<>();
         List<Read.Answer> answers = new ArrayList<>();
         var opened = new CompletableFuture<IdentityService.Export>();
-        return register.find(
-                        via,
-                        List.copyOf(eventsByMarker.keySet()),
-                        found -> found.forEach((marker, profile) -> left.put(profile.version() - 1, marker)))
+        return findMarkers(via, left)
                 .thenCompose(isAnswered -> isAnswered
                         ? register.call(
                                 via,
@@ -90,11 +87,35 @@ public final class Households {
                         ? register.call(via, IdentityService::export, opened::complete)
                         : CompletableFuture.completedFuture(false))
                 .thenCompose(isAnswered -> isAnswered
-                        ? pull(via, opened.join(), new ArrayList<>(), profiles -> {
-                            answers.add(new Read.Export(profiles));
-                            judge(answers, left);
-                        })
-                        : CompletableFuture.completedFuture(false));
+                        ? pull(
+                                via,
+                                opened.join(),
+                                new ArrayList<>(),
+                                profiles -> answers.add(new Read.Export(profiles)))
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(isAnswered ->
+                        isAnswered ? judgeIfAtRest(via, answers, left) : CompletableFuture.completedFuture(false));
+    }
+
+    /** A write that got no answer may still land between the reads, which must then be repeated. */
+    private CompletableFuture<Boolean> judgeIfAtRest(
+            SimulatedNode via, List<Read.Answer> answers, SortedMap<Long, String> left) {
+        SortedMap<Long, String> now = new TreeMap<>();
+        return findMarkers(via, now).thenApply(isAnswered -> {
+            boolean isAtRest = isAnswered
+                    && now.values().stream().allMatch(marker -> left.containsValue(marker) || told.containsKey(marker));
+            if (isAtRest) {
+                judge(answers, left);
+            }
+            return isAtRest;
+        });
+    }
+
+    private CompletableFuture<Boolean> findMarkers(SimulatedNode via, SortedMap<Long, String> byPosition) {
+        return register.find(
+                via,
+                List.copyOf(eventsByMarker.keySet()),
+                found -> found.forEach((marker, profile) -> byPosition.put(profile.version() - 1, marker)));
     }
 
     private CompletableFuture<Boolean> pull(
