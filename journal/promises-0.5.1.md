@@ -17,6 +17,6 @@ the 7 seconds after a 503, `at_least` on one connection, early expiry, `revert`,
 faults include clocks that are three days off, and a disk that takes no writes. It was not tried against planted bugs.
 Only the simulator tests fsync.
 
-Before it joined CI, each scenario ran at least twice, on 32 cores with a load of 35 to 140. Three runs of 31 failed,
+Before it joined CI, each scenario ran at least twice, on 32 cores with a load of 35 to 140. Three runs of 32 failed,
 all by the check's own mistakes: the wrong JDK's compiler, a parameter that writes do not take, and [a kill that came too
 soon](bugs/check-kills-calls-that-it-demands.md).
