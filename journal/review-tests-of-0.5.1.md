@@ -1,0 +1,70 @@
+# Second reading of the tests that changed for 0.5.1
+
+Model-labelled, by a reader who wrote none of the changes. It read the diffs of `39f89e82..485b3897` in every test, checker
+and oracle that lost or changed a line. It ran nothing, and did not read the tests' changes in `99909a71..39f89e82`.
+† marks a test that is expected to fail.
+
+## Weaker
+
+| Test | Lost demand | What is left |
+|---|---|---|
+| `LateEventsAfterErasureTest`, both "stays refused" | An erasure that was refused before the upgrade stays refused after a split. Both passed | † and a known issue. The case of a revert's unlink is gone |
+| Its `soDoesOneThatHasGoneBackToBeforeItsUpgrade` | An `unsuppress` at the suppression's own time acts. The case was †, and passes under a new name with a time 5 ms later, at the floor | Neither † nor a known issue |
+| `RevertRetriesTest.herOwnEmailThatCameAfterAWrongOneJoins`, `soDoesHerCard…` | Her own email or card joins after the revert. Both passed | † and a known issue |
+| `UpgradedAgainstNewTest` | An upgraded tenant equals a new one after a held pair was repeated. All such links are left out of the past, though only the rank of rival claims should differ | No † |
+| `AcceptedLossTest.aSuccessorThatIsDownDuringARestoreKeepsItsWrites` | The nodes may stop right after the move. It failed, and now waits 5 seconds | † in `GrownClusterLossTest`, and a known issue. No fix was tried |
+| `clients.ts` in the promise check | The cluster's key changes policies under faults. A tenant's key does it now | The † in `RemadeTenantTest` passes again, but the check was not put back |
+| `RemadeTenantTest.theNameWaits…` | At level 2, a `PUT` of a deleted name waits while the old home is cut off. A deletion from an archive still leads there | Level 1, and a restore at level 2 |
+| `TestClient` | An admin's call succeeds at its first try. Three wrong "stood still" refusals in a row now pass | Every other 503 still shows |
+| `ArchivedLogTest`, `WriteCallTest` | 5 extra calls to the store became 7. Only proposals count among entries | Both follow new formats |
+| `test_retry_after_is_obeyed` | The whole retry equals the first request. Only `sent_at` had to differ | Its path and body |
+
+## Reversed by a fix
+
+Each demands the new behaviour as firmly, but the old demand is a cost of that fix.
+
+| Test | Lost demand |
+|---|---|
+| `LaggingReplicaTest` | A slow voter delays no write in a cluster without a spare node |
+| `PartingWordTest` | A witness may restart, and no operator is needed |
+| `LateMemberTest` | After a power loss, three founders go on without the three late nodes |
+| `RemadeTenantTest.theFarSideServesNoDeletedTenant` | A deletion succeeds while the home is cut off |
+| `FirstStartTest` | With `latest`, the source goes on by itself past an offline partition with older records |
+| `LeftoverReplicaTest`, `SharedArchiveTest` | `accept-loss` needs no name, and a copy from an archive that was left needs no `--yes` |
+| `WriteOrderTest` | A connection takes writes after a part timed out unsent |
+| `doubts.txt`, three scenarios | A first email that brings a second phone joins unconfirmed. Recipients still stay out |
+| `UnknownHistoryTest` | An expired browser that had one user can introduce |
+| `DiskEvidenceTest.norAreTheyWithoutARestore` | Two disks that went back serve after a fast clock. It was † |
+
+## As strict
+
+| Test | Why |
+|---|---|
+| `ForkTest` | A filter now makes the fork, and its assertions stay. The old steps are a new case, on one seed, in which nothing may serve |
+| `RollingUpgradeTest`, `LastRelease` | The background checker is an addition. It ignores the exit code and incomplete comparisons, but the strict run at each stage stays |
+| `IdentityWatch` | It excuses only a founder that drew its ID again and returns to the cluster of its earlier disk |
+| `Households` | A comparison is repeated only if an unanswered write appeared during it. A missing acknowledged one is still judged |
+| `SnapshotRestoreTest`, `LookalikeEventsTest` | Old assertions stay, and cases are added |
+| `OpenColdRestoreIssuesTest` | All five cases have moved, with their assertions and without † |
+| `OverwrittenWriteTest` | The unacknowledged write may now be void. Its position must give 410 in every case, which replaces the comparison of digests |
+| `MemoryNoteTest` | The † about a running clone's note is replaced by a check that such a note shows as in use |
+| `upgrades.check.ts`, `nodes.ts`, `calls.ts` | Calls end before the next fault, and are still judged. The operator avoids paused nodes. Changes must outlive the log, and give 410 after a purge |
+| The model in `testkit`, `ScenarioTest` | They follow the new rules, so they are no independent evidence for those. Scenarios' links have no ID, which `LookalikeEventsTest` covers |
+| All others | They lose a †, gain assertions, share a setup or follow an interface |
+
+## Promises, against 0.5.0
+
+`docs/guarantees.md` is no weaker: it drops one exception and narrows others. These statements elsewhere are narrower.
+
+| Page | 0.5.0 | Now |
+|---|---|---|
+| README | Data is unavailable while two replicas are down | Also if one is down and another has lost power |
+| `api.md` | Sending an event again is always safe | Except after a loss |
+| `api.md`, `concepts.md` | `subject` gives all that is kept | It may be `truncated`, by size or after two seconds |
+| `concepts.md` | Expiry frees memory | A used browser leaves a hash, and an old identifier may stay 30 days longer |
+| `concepts.md` | A second email on a browser undoes an introduction | A possible gift does so only once it is confirmed |
+| `concepts.md` | Segment's `identify` confirms | If its email fields agree |
+| `concepts.md` | The purge positions pass an erasure | A redelivery lowers them again |
+| `operations.md` | A deleted name can be reused at once | Once every shard has logged the end. A deletion gets 503 while the home is stalled |
+| `operations.md` | Without the control group, unknown keys and tenants get 503 | So does a change of policy with the cluster's key, though it is saved |
+| `recovery.md` | No such wait was stated | After a power loss, all shards wait while two nodes are missing |
