@@ -266,6 +266,48 @@ class LateArchiveTest extends ColdRestoreFixture {
         assertThat(has("shop", "login:ada")).isFalse();
     }
 
+    @Test
+    void soDoesOneThatIsDatedBeforeAnErasureThatBothHistoriesHave() {
+        assertThatABackdatedSuppressionHolds(() -> cluster.write("n1", original, TestCluster.link(9, "login:bob")));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "her floor looks like one whose suppression the archive's history has lifted",
+            withExceptions = AssertionError.class)
+    void evenIfSheHasReturnedInTheArchive() {
+        assertThatABackdatedSuppressionHolds(() -> seeAda(0));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "her floor looks like one that was suppressed since the restore",
+            withExceptions = AssertionError.class)
+    void anArchivedUnsuppressHoldsBeforeSheHasReturned() {
+        eraseAda(5, Flags.SUPPRESS);
+        restoreFromBeforeArchive(
+                () -> cluster.write("n1", original, TestCluster.operator(Op.UNSUPPRESS, "u", 6, "login:ada")));
+        seeAda(0);
+        setArchive(ARCHIVE);
+
+        recover("shop", WITH_LOSS);
+        seeAda(1_000);
+
+        assertThat(has("shop", "login:ada")).isTrue();
+    }
+
+    private void assertThatABackdatedSuppressionHolds(Runnable archived) {
+        eraseAda(5, Flags.NONE);
+        restoreFromBeforeArchive(archived);
+        eraseAda(4, Flags.SUPPRESS);
+        setArchive(ARCHIVE);
+
+        recover("shop", WITH_LOSS);
+        seeAda(1_000);
+
+        assertThat(has("shop", "login:ada")).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void movingToTheArchiveOfADrillFromCopiesSetsNothingAside(boolean hadItsOwn) {

@@ -142,11 +142,13 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
 
     /**
      * For the floors of two histories, whose later positions have no order. They began with the same erasure, and only
-     * refused links or repeats can have changed this one since.
+     * refused links or repeats can have changed this one since. A suppression does not say whether it is from before they
+     * parted, so it counts unless that would erase one who has returned.
      */
     boolean hasNoErasureBeyond(Floor other) {
         return periods.getFirst().position == other.periods.getFirst().position
-                && erasedTs <= other.times().allUpTo();
+                && erasedTs <= other.times().allUpTo()
+                && (state() != State.SUPPRESSED || other.state() != State.ERASED);
     }
 
     /** Every link that it covers now counts as erased. */
