@@ -268,7 +268,7 @@ class LateArchiveTest extends ColdRestoreFixture {
 
     @Test
     void soDoesOneThatIsDatedBeforeAnErasureThatBothHistoriesHave() {
-        assertThatABackdatedSuppressionHolds(() -> cluster.write("n1", original, TestCluster.link(9, "login:bob")));
+        assertThatABackdatedSuppressionHolds(() -> save(TestCluster.link(9, "login:bob")));
     }
 
     @Test
@@ -285,8 +285,7 @@ class LateArchiveTest extends ColdRestoreFixture {
             withExceptions = AssertionError.class)
     void anArchivedUnsuppressHoldsBeforeSheHasReturned() {
         eraseAda(5, Flags.SUPPRESS);
-        restoreFromBeforeArchive(
-                () -> cluster.write("n1", original, TestCluster.operator(Op.UNSUPPRESS, "u", 6, "login:ada")));
+        restoreFromBeforeArchive(() -> save(TestCluster.operator(Op.UNSUPPRESS, "u", 6, "login:ada")));
         seeAda(0);
         setArchive(ARCHIVE);
 
@@ -383,7 +382,11 @@ class LateArchiveTest extends ColdRestoreFixture {
     }
 
     private void eraseAda(long ts, int flags) {
-        cluster.write("n1", original, new Event(Op.ERASE, "e" + ts, ts, TestCluster.identifiers("login:ada"), flags));
+        save(new Event(Op.ERASE, "e" + ts, ts, TestCluster.identifiers("login:ada"), flags));
+    }
+
+    private void save(Event event) {
+        cluster.write("n1", original, event);
         cluster.world.runFor(10_000);
     }
 
