@@ -25,3 +25,14 @@ Before that second round, at 729f74fd on a quieter host, no cost showed: 21.6, 1
 
 Overload was not timed, though each write that gets 429 now closes its connection. Nor were erasures, reverts or
 restores. Each file in [bugs/](bugs) has its fix's other costs.
+
+## At cb126647
+
+`bench --rate 100000 --warm-up 30 --seconds 12`, alternately, on 32 idle cores.
+
+| | µs of CPU an event | Median acknowledgement, ms | Whole run, s |
+|---|---|---|---|
+| 99909a71 | 21.2, 20.2, 21.3 | 72, 70, 69 | 77, 66, 68 |
+| cb126647 | 26.2, 18.1, 25.0 | 95, 85, 94 | 96, 94, 92 |
+
+Messages and syncs rose by half. Neither that nor the longer runs have been traced to a fix.
