@@ -115,6 +115,8 @@ class RollingUpgradeTest {
             underChecker(this::tryToGoBack);
         }));
 
+        // The archive is promised to have a write only after this long.
+        Thread.sleep(15_000);
         for (Subject subject : spanning) {
             Tenant source = client.tenant(subject.tenant());
             String copy = "copy-" + subject.tenant();
