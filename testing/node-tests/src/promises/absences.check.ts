@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { rm } from "node:fs/promises";
+import { readFile, rm } from "node:fs/promises";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually, send } from "./http.js";
@@ -8,18 +8,34 @@ import type { Clients } from "./record/clients.js";
 import { crowd, villages } from "./record/traffic.js";
 import { Trial } from "./trial.js";
 
+const ATTEMPTS = 6;
+
+interface Home {
+  tenant: string;
+  shard: number;
+  replicas: string[];
+}
+
 /** Its last replica is no member of the control group, which can therefore serve without that node. */
-async function homeBeyondControl(nodes: Nodes, tenants: Clients[]): Promise<{ tenant: string; replicas: string[] }> {
+async function homeBeyondControl(nodes: Nodes, tenants: Clients[]): Promise<Home> {
   const { shards, control } = await nodes.view();
   for (const { tenant } of tenants) {
     const { home } = await nodes.tenant(tenant);
     const replicas = shards.find(({ id }) => id === home)?.replicas ?? [];
     const last = replicas.find((id) => !control.replicas.includes(id));
     if (last) {
-      return { tenant, replicas: [...replicas.filter((id) => id !== last), last] };
+      return { tenant, shard: home, replicas: [...replicas.filter((id) => id !== last), last] };
     }
   }
   assert.fail("every home is on the control group's nodes");
+}
+
+/** Goes by the nodes' logs, since the directory lags moves and may have no quorum. */
+async function hasOtherVoters(nodes: Nodes, { shard, replicas }: Home): Promise<boolean> {
+  const logs = await Promise.all(nodes.all().map((node) => readFile(nodes.log(node), "utf8")));
+  const changes = logs.flatMap((log) => log.split("\n")).filter((line) => line.includes(`Group ${shard} changes to`));
+  const voters = /voters=\[(.*?)\]/.exec(changes.sort().at(-1) ?? "")?.[1]?.match(/node-\d+/g) ?? replicas;
+  return String(voters.toSorted()) !== String(replicas.toSorted());
 }
 
 test("five nodes do without a witness, and without a new shard's founder", async (context) => {
@@ -32,14 +48,28 @@ test("five nodes do without a witness, and without a new shard's founder", async
     await trial.addTenant("spread", { partitions: 4 }, villages(true)),
   ];
   const awaitWrites = () => Promise.all(tenants.map((clients) => clients.awaitWrite()));
-  /** A replica of a tenant's home reboots beside a dead one, which returns when the witness has gone. */
+  /** Starts over if the balancer has changed the home's voters meanwhile, since the home then needs no witness. */
+  const rebootBesideDeadReplica = async () => {
+    for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
+      const home = await homeBeyondControl(nodes, tenants);
+      const [laggard = 0, node = 0, witness = 0] = home.replicas.map((id) => Number(id.replace("node-", "")));
+      await nodes.kill(laggard);
+      await sleep(7000);
+      await awaitWrites();
+      await nodes.reboot("SIGTERM", [node]);
+      if (!(await hasOtherVoters(nodes, home))) {
+        return { tenant: home.tenant, laggard, node, witness };
+      }
+      context.diagnostic(`shard ${home.shard} moved during the fault`);
+      await nodes.up();
+      await nodes.awaitHealth();
+      await awaitWrites();
+    }
+    assert.fail("the balancer never left a home in place");
+  };
+  /** The dead replica returns when the witness has gone. */
   const loseWitness = async (...options: string[]) => {
-    const { tenant, replicas } = await homeBeyondControl(nodes, tenants);
-    const [laggard = 0, node = 0, witness = 0] = replicas.map((id) => Number(id.replace("node-", "")));
-    await nodes.kill(laggard);
-    await sleep(7000);
-    await awaitWrites();
-    await nodes.reboot("SIGTERM", [node]);
+    const { tenant, laggard, node, witness } = await rebootBesideDeadReplica();
     await nodes.kill(witness);
     nodes.launch(laggard);
     nodes.launch(node, options);
