@@ -8,7 +8,7 @@ import type { Clients } from "./record/clients.js";
 import { crowd, villages } from "./record/traffic.js";
 import { Trial } from "./trial.js";
 
-const ATTEMPTS = 6;
+const ATTEMPTS = 8;
 
 interface Home {
   tenant: string;
@@ -17,7 +17,7 @@ interface Home {
 }
 
 /** Its last replica is no member of the control group, which can therefore serve without that node. */
-async function homeBeyondControl(nodes: Nodes, tenants: Clients[]): Promise<Home> {
+async function homeBeyondControl(nodes: Nodes, tenants: Clients[]): Promise<Home | undefined> {
   const { shards, control } = await nodes.view();
   for (const { tenant } of tenants) {
     const { home } = await nodes.tenant(tenant);
@@ -27,7 +27,7 @@ async function homeBeyondControl(nodes: Nodes, tenants: Clients[]): Promise<Home
       return { tenant, shard: home, replicas: [...replicas.filter((id) => id !== last), last] };
     }
   }
-  assert.fail("every home is on the control group's nodes");
+  return undefined;
 }
 
 /** Goes by the nodes' logs, since the directory lags moves and may have no quorum. */
@@ -52,6 +52,10 @@ test("five nodes do without a witness, and without a new shard's founder", async
   const rebootBesideDeadReplica = async () => {
     for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
       const home = await homeBeyondControl(nodes, tenants);
+      if (!home) {
+        tenants.push(await trial.addTenant(`further-${attempt}`, {}, villages(true)));
+        continue;
+      }
       const [laggard = 0, node = 0, witness = 0] = home.replicas.map((id) => Number(id.replace("node-", "")));
       await nodes.kill(laggard);
       await sleep(7000);
@@ -65,7 +69,7 @@ test("five nodes do without a witness, and without a new shard's founder", async
       await nodes.awaitHealth();
       await awaitWrites();
     }
-    assert.fail("the balancer never left a home in place");
+    assert.fail("no home stayed in place beyond the control group");
   };
   /** The dead replica returns when the witness has gone. */
   const loseWitness = async (...options: string[]) => {
@@ -87,6 +91,10 @@ test("five nodes do without a witness, and without a new shard's founder", async
       `shards without node ${absent}`,
       async () => (await nodes.tenant("hot")).shards.length >= partitions,
     );
+  };
+  const wasAnyGivenUp = async () => {
+    const ids = (await nodes.view()).shards.map(({ id }) => id);
+    return Math.max(...ids) - Math.min(...ids) >= ids.length;
   };
 
   await trial.step("no word ends the wait for a witness, but its return on an empty disk does", async () => {
@@ -117,9 +125,16 @@ test("five nodes do without a witness, and without a new shard's founder", async
     await sleep(200);
     await nodes.whilePaused(victim, () => widened);
   });
+  await trial.step("if both faults came too late, shards are founded just after a pause", async () => {
+    for (let attempt = 0; attempt < ATTEMPTS && !(await wasAnyGivenUp()); attempt++) {
+      const { leader } = (await nodes.view()).control;
+      const victim = (await nodes.leaderOf("hot")) === 4 || leader === "node-4" ? 3 : 4;
+      await nodes.whilePaused(victim, () => widenWithout(victim));
+      await nodes.awaitHealth();
+    }
+  });
   await trial.step("some were given up, and the replicas agree", async () => {
-    const ids = (await nodes.view()).shards.map(({ id }) => id);
-    assert.ok(Math.max(...ids) - Math.min(...ids) >= ids.length, `no shard is missing among ${ids}`);
+    assert.ok(await wasAnyGivenUp(), "no shard is missing");
     await succeeded(nodes.operate(0, "compare"));
   });
   await trial.conclude([]);

@@ -91,7 +91,7 @@ export interface ChangePage {
 
 export interface ClusterInfo {
   level: number;
-  control: { replicas: string[] };
+  control: { leader: string | null; replicas: string[] };
   problems: { kind: string }[];
   nodes: { id: string; url: string; state: string }[];
   shards: { id: number; leader: string | null; replicas: string[] }[];
