@@ -33,6 +33,13 @@ test("held pairs are listed even when lookups are refused", async (context) => {
   assert.match((await tab.rows("Held pairs")).join(), /login:eve.*too many of one type/s);
 });
 
+test("a person with a held pair is erased even when lookups are refused", async (context) => {
+  const { tab } = await withLinks(context, "admin", [...ADA, ["login:eve", "cookie:c1"]]);
+  await tab.lookUp("login:ada");
+  await tab.page.route("**/resolve*", (route) => route.fulfill({ status: 429, json: { error: "over_quota" } }));
+  assert.match(await tab.act("Erase login:ada"), /^Erased \d identifiers.*login:eve/s);
+});
+
 test("a filter takes an email in any markup that the search box takes", async (context) => {
   const { tab } = await withLinks(context, "read", [...ADA, [`email:${BOB}`, "cookie:c1"], ["login:eve", "cookie:c1"]]);
   await tab.open("Held links");
@@ -61,6 +68,16 @@ test("the Unsuppress form reads pasted text", async (context) => {
   await tab.sees("Not suppressed");
   await send(tenant, { ts: NEW_YEAR + 10 * HOUR, identifiers: ["email:ada@example.com", "cookie:new"] });
   assert.equal((await resolve(tenant, "cookie:new")).size, 2);
+});
+
+test("the Unsuppress form says so if a newer suppression stays", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA);
+  const ts = Date.now() + 240_000;
+  await send(tenant, { op: "erase", id: "erasure", identifiers: ["login:ada"], suppress: true, ts });
+  await tab.open("Blocked");
+  await tab.enter("Identifier to unsuppress", "login:ada");
+  await tab.page.getByRole("dialog").getByRole("button", { name: "Unsuppress" }).click();
+  await tab.sees("Still suppressed");
 });
 
 test("an email that was never seen is not blocked with its markup, and pasted text finds its block", async (context) => {

@@ -152,7 +152,7 @@ export class TenantApi {
     return this.#get("links", { identifier });
   }
 
-  /** @param {string} identifier @returns {Promise<LinkedProfile & {held: HeldPair[]}>} */
+  /** @param {string} identifier @returns {Promise<LinkedProfile & {held: HeldPair[], identifiers?: string[]}>} */
   subject(identifier) {
     return this.#get("subject", { identifier });
   }

@@ -35,9 +35,10 @@ export class Erasure {
 
   /** @param {string} identifier */
   async #heldPartnersOf(identifier) {
-    const ends = (await this.#tenant.subject(identifier).catch(ignoreUnknown))?.held.flatMap(({ pair }) => pair) ?? [];
-    const owners = await this.#tenant.profileIds(ends);
-    return ends.filter((end) => owners.get(end) !== this.#shown.profile_id);
+    // Not by lookups, since no quota may hold up an erasure.
+    const subject = await this.#tenant.subject(identifier).catch(ignoreUnknown);
+    const members = new Set(subject?.identifiers);
+    return subject?.held.flatMap(({ pair }) => pair).filter((end) => !members.has(end)) ?? [];
   }
 
   /**

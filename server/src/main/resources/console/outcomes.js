@@ -29,7 +29,9 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
     return erasure(view, result, saved);
   }
   if (op === "unsuppress") {
-    return notice("good", "Not suppressed", saved);
+    return result.status === "stale"
+      ? notice("warning", "Still suppressed", "Its suppression is dated later than this action.", saved)
+      : notice("good", "Not suppressed", saved);
   }
   try {
     if (op === "block" || op === "unblock") {
