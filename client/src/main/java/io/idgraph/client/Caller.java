@@ -123,7 +123,7 @@ final class Caller {
                 router.servedInPlaceOf(node, blamed);
                 return Objects.requireNonNull(answer.body());
             }
-            if (!failure.isTemporary() || endsCall.test(failure)) {
+            if (!mayRepeat(call.request(), failure) || endsCall.test(failure)) {
                 throw failure;
             }
             if (failure.blamesNode()) {
@@ -146,6 +146,12 @@ final class Caller {
             policy.onRetry().accept(failure);
             Deadline.in(pause).await();
         }
+    }
+
+    private static boolean mayRepeat(Request request, IdgraphException failure) {
+        return failure.isTemporary()
+                && !failure.exceedsWholeQuota()
+                && !(failure.leavesDoubt() && request.deletesByName());
     }
 
     private <T> Http.Answer<T> attemptInTurn(URI node, RoutedCall<T> call, Duration upload, Doubt doubt) {

@@ -74,6 +74,11 @@ public record Request(String method, String target, byte[] body, Duration longPo
                 && !POSTED_READ.matcher(target).matches();
     }
 
+    /** Whether it deletes whichever tenant has the name, so that a repeat could delete a second one. */
+    boolean deletesByName() {
+        return method.equals("DELETE") && target.matches("/v1/tenants/[^/?]+\\?.*") && !target.contains("tenant_id=");
+    }
+
     boolean saysWhenSent() {
         return target.contains("?sent_at=") || target.contains("&sent_at=");
     }

@@ -2,6 +2,7 @@ package io.idgraph.client;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A tenant as a {@link Reversal} calls it. Its reads are of the latest state, whatever the client's consistency is. */
 record RevertedTenant(Tenant tenant) implements Reversal.Graph {
@@ -27,9 +28,19 @@ record RevertedTenant(Tenant tenant) implements Reversal.Graph {
     @Override
     public List<Optional<String>> profileIds(List<String> identifiers) {
         Request request = Request.of("POST", "resolve").withJson(new Tenant.Wanted(identifiers, false, null));
-        return tenant.call(request, Tenant.Resolved.class).profiles().stream()
-                .map(profile -> Optional.ofNullable(profile).map(Profile::profileId))
-                .toList();
+        try {
+            return tenant.call(request, Tenant.Resolved.class).profiles().stream()
+                    .map(profile -> Optional.ofNullable(profile).map(Profile::profileId))
+                    .toList();
+        } catch (IdgraphException e) {
+            int half = identifiers.size() / 2;
+            if (!e.exceedsWholeQuota() || half == 0) {
+                throw e;
+            }
+            return Stream.of(identifiers.subList(0, half), identifiers.subList(half, identifiers.size()))
+                    .flatMap(part -> profileIds(part).stream())
+                    .toList();
+        }
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,13 @@ public final class Tenant {
     private final Request path;
     private final Lookups lookups;
     private final Session session;
+    private final @Nullable String id;
 
     Tenant(Caller caller, Lookups lookups, String name, Consistency consistency) {
+        this(caller, lookups, name, new Session(consistency), null);
+    }
+
+    private Tenant(Caller caller, Lookups lookups, String name, Session session, @Nullable String id) {
         if (!isName(name)) {
             throw new IllegalArgumentException(NAME_RULE);
         }
@@ -47,7 +53,23 @@ public final class Tenant {
         this.lookups = lookups;
         this.name = name;
         this.path = Request.get("v1", "tenants", name);
-        this.session = new Session(consistency);
+        this.session = session;
+        this.id = id;
+    }
+
+    /**
+     * The tenant that has the name now. Once it is deleted, every call but {@link #resolve} gets 410, even if another has
+     * the name. This has no effect with a key that may not read, or before an upgrade from 0.5.0 is finalized.
+     */
+    public Tenant pinned() {
+        try {
+            return new Tenant(caller, lookups, name, session, currentId(failure -> false));
+        } catch (IdgraphException e) {
+            if (e.status() == 403) {
+                return this;
+            }
+            throw e;
+        }
     }
 
     /** Whether a tenant can have this name. */
@@ -313,7 +335,7 @@ public final class Tenant {
             try {
                 T answer = Json.read(
                         caller.call(new RoutedCall<>(
-                                way(), request.apply(atLeast).under(path), Http.WHOLE, deadline, RoutedCall.NODE_WAIT)),
+                                way(), addressed(request.apply(atLeast)), Http.WHOLE, deadline, RoutedCall.NODE_WAIT)),
                         type);
                 session.admitRead(asOf.applyAsLong(answer), atLeast);
                 return answer;
@@ -361,7 +383,30 @@ public final class Tenant {
 
     private <T> RoutedCall<T> routed(Request request, BodyHandler<T> handler) {
         return new RoutedCall<>(
-                way(), request.under(path), handler, caller.policy().deadline(null), null);
+                way(), addressed(request), handler, caller.policy().deadline(null), null);
+    }
+
+    private Request addressed(Request request) {
+        Request named = request.under(path);
+        return named.with("tenant_id", id == null && named.deletesByName() ? idForDeletion() : id);
+    }
+
+    /** A tenant that cannot be read can still be deleted, though only by a single attempt. */
+    private @Nullable String idForDeletion() {
+        try {
+            return currentId(failure -> failure.status() != IdgraphException.NO_ANSWER);
+        } catch (IdgraphException e) {
+            if (e.status() == IdgraphException.NO_ANSWER) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    private @Nullable String currentId(Predicate<IdgraphException> endsCall) {
+        return Json.read(caller.call(routed(Request.get(), Http.WHOLE), endsCall), JsonNode.class)
+                .path("tenant_id")
+                .textValue();
     }
 
     private Router.Way way() {

@@ -237,7 +237,8 @@ public final class ImportCommand implements Callable<Integer> {
         ImportReport report = new ImportReport(terminal);
         try {
             if (tenant != null) {
-                try (var writer = client.tenant(tenant).writer(eventFormat, EventWriter.DEFAULT_BUFFER_BYTES)) {
+                try (var writer =
+                        client.tenant(tenant).pinned().writer(eventFormat, EventWriter.DEFAULT_BUFFER_BYTES)) {
                     Importer.of(writer, report).run(rows);
                 }
             } else {

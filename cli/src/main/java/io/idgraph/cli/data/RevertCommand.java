@@ -43,7 +43,7 @@ public final class RevertCommand extends TenantScoped {
     @Override
     public Integer call() throws IOException {
         LogRange range = range().sentWith(keyId);
-        Tenant tenant = patientTenant(Duration.ofMinutes(5));
+        Tenant tenant = patientTenant(Duration.ofMinutes(5)).pinned();
         Revert revert = tenant.planRevert(range);
         if (revert.entries() == 0) {
             terminal.remark("Nothing in the range" + (keyId == null ? "" : " from the key " + keyId)

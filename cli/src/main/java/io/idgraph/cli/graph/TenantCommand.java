@@ -44,9 +44,13 @@ public final class TenantCommand {
 
         abstract Request request(Tenant tenant) throws IOException;
 
+        Tenant tenant() throws IOException {
+            return connection.client().tenant(name);
+        }
+
         @Override
         public Integer call() throws IOException {
-            Tenant tenant = connection.client().tenant(name);
+            Tenant tenant = tenant();
             JsonNode answer = tenant.call(request(tenant));
             terminal.show(answer);
             answer.path("notices")
@@ -84,10 +88,14 @@ public final class TenantCommand {
         @Mixin
         private PolicyOptions policy = new PolicyOptions();
 
+        /** The PUT would create a tenant whose name is mistyped, or that is deleted between two attempts. */
+        @Override
+        Tenant tenant() throws IOException {
+            return super.tenant().pinned();
+        }
+
         @Override
         Request request(Tenant tenant) {
-            // Fails on a mistyped name, which the PUT would create.
-            tenant.info();
             return policy.fields().isEmpty() ? Request.get() : policy.put();
         }
     }

@@ -1,0 +1,71 @@
+package io.idgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.idgraph.client.FakeNode.Call;
+import io.idgraph.client.FakeNode.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A first attempt leaves doubt, and the name then passes to another tenant. Each case waits for that attempt to expire. */
+@Tag("long")
+class RemadeNameTest {
+    @AutoClose
+    private final FakeNode node = new FakeNode();
+
+    private final Tenant shop = node.client().build().tenant("shop");
+    private final List<String> changed = new CopyOnWriteArrayList<>();
+    private volatile Reply description = Reply.ok("{'tenant_id':'first'}");
+
+    RemadeNameTest() {
+        node.behaviour = this::answer;
+    }
+
+    @Test
+    void aRepeatedDeletionSparesTheSuccessor() {
+        failsAndSparesTheSuccessor(410, () -> shop.delete("shop"));
+    }
+
+    @Test
+    void oneWithoutAnIdIsNotRepeated() {
+        description = Reply.error(503, "set_aside");
+
+        failsAndSparesTheSuccessor(503, () -> shop.delete("shop"));
+    }
+
+    @Test
+    void aPinnedTenantsPolicySparesIt() {
+        failsAndSparesTheSuccessor(
+                410, () -> shop.pinned().call(Request.of("PUT").withJson(Map.of())));
+    }
+
+    @Test
+    void soDoItsEvents() {
+        failsAndSparesTheSuccessor(410, () -> shop.pinned().send(List.of(Event.link(1, "cookie:c"))));
+    }
+
+    private void failsAndSparesTheSuccessor(int status, Runnable call) {
+        assertThatExceptionOfType(IdgraphException.class)
+                .isThrownBy(call::run)
+                .matches(failure -> failure.status() == status);
+        assertThat(changed).containsExactly("first");
+    }
+
+    private Reply answer(Call call) {
+        if (call.target().equals("/v1/tenants/shop") && call.body().isEmpty()) {
+            return description;
+        } else if (changed.isEmpty()) {
+            changed.add("first");
+            return Reply.error(503, "unavailable");
+        } else if (call.target().contains("tenant_id=first")) {
+            return Reply.error(410, "tenant_deleted");
+        }
+        changed.add("second");
+        return Reply.ok("{}");
+    }
+}
