@@ -8,10 +8,10 @@ and oracle that lost or changed a line. It ran nothing, and did not read the tes
 
 | Test | Lost demand | What is left |
 |---|---|---|
-| `LateEventsAfterErasureTest`, both "stays refused" | An erasure that was refused before the upgrade stays refused after a split. Both passed | † and a known issue. The case of a revert's unlink is gone |
-| Its `soDoesOneThatHasGoneBackToBeforeItsUpgrade` | An `unsuppress` at the suppression's own time acts. The case was †, and passes under a new name with a time 5 ms later, at the floor | Neither † nor a known issue |
+| `LateEventsAfterErasureTest`, both "stays refused" | An erasure that was refused before the upgrade stays refused after a split. Both passed | † and a known issue. The case of a revert's unlink was gone, and is back as † `itStaysRefusedAfterARevert` |
+| Its `soDoesOneThatHasGoneBackToBeforeItsUpgrade` | An `unsuppress` at the suppression's own time acts. The case was †, and passes under a new name with a time 5 ms later, at the floor | Back as † `itTakesAnUnsuppressAtTheSuppressionsOwnTimeToo`, with a known issue |
 | `RevertRetriesTest.herOwnEmailThatCameAfterAWrongOneJoins`, `soDoesHerCard…` | Her own email or card joins after the revert. Both passed | † and a known issue |
-| `UpgradedAgainstNewTest` | An upgraded tenant equals a new one after a held pair was repeated. All such links are left out of the past, though only the rank of rival claims should differ | No † |
+| `UpgradedAgainstNewTest` | An upgraded tenant equals a new one after a held pair was repeated. All such links are left out of the past, though only the rank of rival claims should differ | Back with the old seeds. Two editions pass. The third fails at seed 164 on the rank of rival claims, and is † with a known issue |
 | `AcceptedLossTest.aSuccessorThatIsDownDuringARestoreKeepsItsWrites` | The nodes may stop right after the move. It failed, and now waits 5 seconds | † in `GrownClusterLossTest`, and a known issue. No fix was tried |
 | `clients.ts` in the promise check | The cluster's key changes policies under faults. A tenant's key does it now | The † in `RemadeTenantTest` passes again, but the check was not put back |
 | `RemadeTenantTest.theNameWaits…` | At level 2, a `PUT` of a deleted name waits while the old home is cut off. A deletion from an archive still leads there | Level 1, and a restore at level 2 |

@@ -60,6 +60,12 @@ class LateEventsAfterErasureTest {
         goBackToBeforeASuppression(Edition.FOURTH, NOW + 5);
     }
 
+    @Test
+    @ExpectedToFail(value = "the fourth edition cannot store that time", withExceptions = AssertionError.class)
+    void itTakesAnUnsuppressAtTheSuppressionsOwnTimeToo() {
+        goBackToBeforeASuppression(Edition.FOURTH, NOW);
+    }
+
     private void goBackToBeforeASuppression(Edition then, long liftableFrom) {
         tenant.home.changePolicy(PolicyChange.NONE.under(then));
         tenant.apply(link(NOW - 9, ADA, "cookie:c"));
@@ -108,6 +114,16 @@ class LateEventsAfterErasureTest {
     @Test
     @ExpectedToFail(value = "the fourth edition keeps no refusals", withExceptions = AssertionError.class)
     void anErasureThatWasRefusedBeforeTheUpgradeStaysRefusedAfterASplit() {
+        checkRedeliveryAfterUnlink("ticket");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the fourth edition keeps no refusals", withExceptions = AssertionError.class)
+    void itStaysRefusedAfterARevert() {
+        checkRedeliveryAfterUnlink("revert-new-1");
+    }
+
+    private void checkRedeliveryAfterUnlink(String id) {
         tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
         tenant.apply(
                 link(NOW, "login:cy", "cookie:own"),
@@ -115,7 +131,7 @@ class LateEventsAfterErasureTest {
                 event(Op.RELEASE, "r", NOW, ADA, "cookie:c"));
         assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
         tenant.home.changePolicy(PolicyChange.upgrade(NOW + 1));
-        tenant.apply(event(Op.UNLINK, "ticket", NOW + 2, ADA, "cookie:c"));
+        tenant.apply(event(Op.UNLINK, id, NOW + 2, ADA, "cookie:c"));
 
         assertThat(tenant.status(request("cookie:c", NOW))).isEqualTo(Status.SEVERAL_PEOPLE);
         assertThat(tenant.status(request("cookie:own", NOW))).isEqualTo(Status.APPLIED);

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The model has only the current rules. So an upgraded tenant is compared with one that never knew others, from a past that
@@ -32,6 +34,22 @@ class UpgradedAgainstNewTest {
     @ParameterizedTest
     @EnumSource(names = {"FIRST", "SECOND", "THIRD"})
     void theyGiveTheSameAnswersFromThenOn(Edition edition) {
+        compare(edition, false);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FIRST", "SECOND"})
+    void theyDoSoAfterAHeldPairWasRepeated(Edition edition) {
+        compare(edition, true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "earlier editions kept only a pair's latest time", withExceptions = AssertionError.class)
+    void theyDoSoAfterRivalGuestsPairsWereRepeated() {
+        compare(Edition.THIRD, true);
+    }
+
+    private static void compare(Edition edition, boolean repeatsHeldPairs) {
         for (int seed = 0; seed < SEEDS; seed++) {
             Random random = new Random(seed);
             PolicyChange policy =
@@ -50,7 +68,7 @@ class UpgradedAgainstNewTest {
             }
             List<Event> past = past(random, edition == Edition.THIRD);
             for (Event event : past) {
-                if (!repeatsAHeldPair(event, fresh)) {
+                if (repeatsHeldPairs || !repeatsAHeldPair(event, fresh)) {
                     upgraded.apply(event);
                     fresh.apply(event);
                 }
