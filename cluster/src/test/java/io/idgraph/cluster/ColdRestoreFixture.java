@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
@@ -42,6 +43,22 @@ abstract class ColdRestoreFixture extends LossFixture {
 
     void turnArchiveOff() {
         cluster.call("n0", _ -> cluster.node("n0").backups().turnOff(TimeLimit.NONE));
+    }
+
+    void restoreFromBeforeArchive(Runnable meanwhile) {
+        turnArchiveOff();
+        archive.store().names().forEach(archive.store()::lose);
+        cluster.world.runFor(10_000);
+        List<Drive.Image> without = backUp();
+        archive.archive();
+        meanwhile.run();
+        restore(without);
+        awaitCensus();
+    }
+
+    void save(Event... events) {
+        cluster.write("n1", archive.find("shop"), events);
+        cluster.world.runFor(10_000);
     }
 
     void restoreBackup() {

@@ -22,7 +22,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold restores of copies that do not name the archive, or the folder, which has the rest of their history. */
 class LateArchiveTest extends ColdRestoreFixture {
@@ -164,7 +163,6 @@ class LateArchiveTest extends ColdRestoreFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a floor does not say that its whole profile went", withExceptions = AssertionError.class)
     void anErasureSinceTheRestoreTakesWhatOnlyTheArchiveHasOfHer() {
         restoreFromBeforeArchive(() -> {
             cluster.write("n1", original, TestCluster.link(2, "login:ada", "cookie:hers"));
@@ -272,17 +270,11 @@ class LateArchiveTest extends ColdRestoreFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "her floor looks like one whose suppression the archive's history has lifted",
-            withExceptions = AssertionError.class)
     void evenIfSheHasReturnedInTheArchive() {
         assertThatABackdatedSuppressionHolds(() -> seeAda(0));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "her floor looks like one that was suppressed since the restore",
-            withExceptions = AssertionError.class)
     void anArchivedUnsuppressHoldsBeforeSheHasReturned() {
         eraseAda(5, Flags.SUPPRESS);
         restoreFromBeforeArchive(() -> save(TestCluster.operator(Op.UNSUPPRESS, "u", 6, "login:ada")));
@@ -385,11 +377,6 @@ class LateArchiveTest extends ColdRestoreFixture {
         save(new Event(Op.ERASE, "e" + ts, ts, TestCluster.identifiers("login:ada"), flags));
     }
 
-    private void save(Event event) {
-        cluster.write("n1", original, event);
-        cluster.world.runFor(10_000);
-    }
-
     private void seeAda(long millisAhead) {
         long now = cluster.world.machine("n1").wallMillis();
         cluster.write("n1", archive.find("shop"), TestCluster.link(now + millisAhead, "login:ada"));
@@ -406,17 +393,6 @@ class LateArchiveTest extends ColdRestoreFixture {
     private static void delete(RestoreFixture in, String name) {
         in.cluster.call("n0", service -> service.deleteTenant(name));
         in.cluster.world.runFor(10_000);
-    }
-
-    private void restoreFromBeforeArchive(Runnable meanwhile) {
-        turnArchiveOff();
-        archive.store().names().forEach(archive.store()::lose);
-        cluster.world.runFor(10_000);
-        List<Drive.Image> without = backUp();
-        archive.archive();
-        meanwhile.run();
-        restore(without);
-        awaitCensus();
     }
 
     private KeyHash makeKey(String secret) {

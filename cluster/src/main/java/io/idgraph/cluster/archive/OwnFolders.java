@@ -5,6 +5,8 @@ import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +30,18 @@ public record OwnFolders(
         return Registers.read(archive)
                 .thenCompose(registers -> goneFrom(archive, catalog)
                         .thenApply(gone -> new OwnFolders(archive, registers, own, gone, setting.writes())));
+    }
+
+    /** For an archive that the cluster has left. */
+    public static CompletableFuture<OwnFolders> readFormer(Archive archive, BackupSetting.Former former) {
+        return archive.isBare()
+                .thenCompose(isBare -> isBare
+                        ? ServiceException.failed(
+                                Failure.UNAVAILABLE,
+                                "the archive " + archive.url() + " is empty, as when its directory is not mounted")
+                        : Registers.read(archive))
+                .thenApply(
+                        registers -> new OwnFolders(archive, registers, List.of(former.cluster()), List.of(), false));
     }
 
     /**

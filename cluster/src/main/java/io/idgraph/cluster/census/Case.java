@@ -92,7 +92,10 @@ final class Case {
                 .mapToLong(part -> part.certainPosition() + (part.home() != null && isUnfinished(part) ? 1 : 0))
                 .reduce(archived, Math::max);
         String flaw = Verdict.causeOf(
-                latest == null ? lostHome() : flawOf(latest, archived).orElse(fork), reach.doubt());
+                latest == null
+                        ? lostHome()
+                        : flawOf(latest, fork == null ? archived : 0).orElse(fork),
+                reach.doubt());
         if (latest != null && flaw == null) {
             return Ruling.sound(
                     finding(latest, new Verdict(census.number(), stateOf(latest).position(), furthest, null)),

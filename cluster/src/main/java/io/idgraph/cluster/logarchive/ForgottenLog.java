@@ -49,7 +49,7 @@ record ForgottenLog(LeaderContext context, Shard shard, Archive archive) {
             if (tenant == null || home == null || !home.hasLost(archived)) {
                 return completedFuture(null);
             }
-            Verdict verdict = Verdict.ofFork(home.rules().position(), archived);
+            Verdict verdict = Verdict.ofFork(home.rules().position(), home.lastKeptBefore(archived), archived);
             return context.directory()
                     .censuses()
                     .noteFork(id, verdict, context.deadline())

@@ -52,6 +52,21 @@ record HomeLog(LeaderContext context, int tenant, HomeRemains home) implements L
         });
     }
 
+    /** The earliest position, from this one on, after which all of the log is kept. */
+    CompletableFuture<Long> startFrom(long position) {
+        return startWithin(position, position, Math.max(position, home.logEnd()));
+    }
+
+    private CompletableFuture<Long> startWithin(long lowest, long guess, long highest) {
+        return lowest == highest
+                ? CompletableFuture.completedFuture(lowest)
+                : keptAfter(guess).thenCompose(next -> {
+                    long low = next.isPresent() ? lowest : guess + 1;
+                    long high = next.isPresent() ? guess : highest;
+                    return startWithin(low, low + (high - low) / 2, high);
+                });
+    }
+
     private CompletableFuture<List<HistoryRecord>> page(long after, int events) {
         FormerHome part = home.logParts().stream()
                 .filter(candidate -> candidate.throughPosition() > after)

@@ -114,7 +114,7 @@ final class Recovery {
     private CompletableFuture<RecoveryProgress> discard(Remains found) {
         Policy known = policyOf(found);
         return remainingBars()
-                .flawAfter(0, null)
+                .flawAfter(null, null)
                 .thenCompose(flaw -> {
                     if (flaw.isPresent() && !request.acceptsLoss()) {
                         throw new ServiceException(Failure.CONFLICT, flaw.get() + RecoveryPlan.CONSENT);
@@ -132,7 +132,7 @@ final class Recovery {
                                             remains.home() == null ? pastRestores() : 0),
                                     _ -> policy,
                                     false,
-                                    laterBars(0, remains)));
+                                    laterBars(made, null, remains)));
                 });
     }
 
@@ -178,7 +178,7 @@ final class Recovery {
                                     !plan.isWhole(),
                                     !needsLaterBars(plan)
                                             ? CompletableFuture.completedFuture(LaterBars.NONE)
-                                            : laterBars(end, plan.remains())));
+                                            : laterBars(made, prefix, plan.remains())));
                 });
     }
 
@@ -199,7 +199,7 @@ final class Recovery {
                 .thenCompose(plan -> plan.prefix() == null || !needsLaterBars(plan)
                         ? CompletableFuture.completedFuture(plan)
                         : remainingBars()
-                                .flawAfter(plan.prefix().end(), remains.home())
+                                .flawAfter(plan.prefix(), remains.home())
                                 .thenApply(plan::withLostRemovals));
     }
 
@@ -324,8 +324,8 @@ final class Recovery {
     }
 
     /** What was removed in the lost positions must not come back. */
-    private CompletableFuture<LaterBars> laterBars(long kept, Remains remains) {
-        return remainingBars().after(kept, request.freesFirst() ? null : remains.home(), request.acceptsLoss());
+    private CompletableFuture<LaterBars> laterBars(TenantEntry made, @Nullable Prefix kept, Remains remains) {
+        return remainingBars().after(kept, made, request.freesFirst() ? null : remains.home(), request.acceptsLoss());
     }
 
     private RemainingBars remainingBars() {

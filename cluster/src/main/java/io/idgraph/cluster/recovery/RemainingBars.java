@@ -1,5 +1,7 @@
 package io.idgraph.cluster.recovery;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.OwnFolders;
@@ -13,47 +15,59 @@ import io.idgraph.cluster.state.BarsPage;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
-import io.idgraph.graph.state.Bars;
+import io.idgraph.graph.table.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the horizons and floors of the positions that a recovery loses: in the archive, and at the home if that is left. */
+/**
+ * Finds the horizons and floors of the positions that a recovery loses: in the archives, and at the home if that is left.
+ * The prefix that it keeps is null for a tenant that is discarded.
+ */
 record RemainingBars(LeaderContext context, Patience patience, Archives archives, TenantEntry tenant) {
-    /** Why some of the archive's cannot be applied. */
-    CompletableFuture<Optional<String>> flawAfter(long position, @Nullable HomeRemains home) {
+    /** Why some cannot be applied. */
+    CompletableFuture<Optional<String>> flawAfter(@Nullable Prefix kept, @Nullable HomeRemains home) {
+        long after = keptOf(kept, home);
         List<String> flaws = new ArrayList<>();
-        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
-        if (verdict != null && !verdict.isSound() && verdict.furthest() > keptOf(position, home)) {
+        if (!verdict().isSound() && verdict().furthest() > after) {
             archives.setting().former().reversed().stream()
                     .filter(former -> former.sources().isEmpty())
-                    .map(BackupSetting.Former::url)
-                    .forEach(url -> flaws.add(
-                            "the former archive " + url + " is read only if you run idgraph backup set with it first"));
+                    .forEach(former -> flaws.add((former.holdsPurges() ? "the log in " : "") + "the former archive "
+                            + former.url() + " is read only if you run idgraph backup set with it first"));
         }
-        return patience.with(this::folders)
+        return folders(kept, home, flaws)
                 .thenCompose(folders -> Sweep.over(
                         folders,
                         1,
-                        folder -> patience.with(() -> folder.flawsAfter(keptOf(position, home)))
-                                .thenAccept(flaws::addAll)))
-                .thenApply(_ -> flaws.stream().findFirst().map("erased people may come back, since "::concat));
+                        folder -> patience.with(() -> folder.flawsAfter(after)).thenAccept(flaws::addAll)))
+                .thenCompose(_ -> home != null && leavesForkFor(kept)
+                        ? flawOfFork(home, after)
+                        : completedFuture(Optional.<String>empty()))
+                .thenApply(ofFork ->
+                        ofFork.or(() -> flaws.stream().findFirst()).map("erased people may come back, since "::concat));
     }
 
-    CompletableFuture<LaterBars> after(long position, @Nullable HomeRemains home, boolean acceptsLoss) {
-        long after = keptOf(position, home);
-        Verdict verdict = context.directory().censuses().verdictOn(tenant.id());
-        boolean isForked = verdict != null && verdict.isForked();
+    private CompletableFuture<Optional<String>> flawOfFork(HomeRemains home, long kept) {
+        return patience.with(() -> new HomeLog(context, tenant.id(), home).startFrom(parted(kept)))
+                .thenApply(start -> Optional.of("its home's log is gone up to position " + start
+                                + ", so its erasures until then miss the identifiers that only the archive has")
+                        .filter(_ -> start > parted(kept)));
+    }
+
+    CompletableFuture<LaterBars> after(
+            @Nullable Prefix kept, TenantEntry standIn, @Nullable HomeRemains home, boolean acceptsLoss) {
+        long after = keptOf(kept, home);
+        boolean isForked = verdict().isForked();
         var archivedTo = new LongSummaryStatistics();
         List<LaterBars.Source> sources = new ArrayList<>();
-        return patience.with(this::folders)
+        List<LaterBars.Source> ofFork = new ArrayList<>();
+        return folders(kept, home, new ArrayList<>())
                 .thenCompose(folders -> Sweep.over(
                         folders,
                         1,
@@ -62,23 +76,26 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                                     ? (since, taker) -> folder.forEachLeft(isForked ? 0 : since, taker)
                                             .thenAccept(_ -> {})
                                     : folder::forEach;
-                            boolean isOfFork = isForked
-                                    && folder.cluster() == archives.setting().cluster();
-                            sources.add(isOfFork ? new LaterBars.OtherHistory(archived) : archived);
+                            (isForked && isOwn(folder) ? ofFork : sources).add(archived);
                             archivedTo.accept(last);
                         })))
-                .thenApply(_ -> {
-                    if (home != null) {
-                        boolean isBehind = archivedTo.getMax() > home.certainPosition();
-                        LaterBars.Source own =
-                                (_, taker) -> fromHome(() -> new Address(home.shard(), tenant.id()), taker);
-                        if (isForked) {
-                            sources.add(new LaterBars.OtherHistory(own));
-                        } else {
-                            sources.add(isBehind ? 0 : sources.size(), own);
-                        }
+                .thenCompose(_ -> {
+                    if (home != null && leavesForkFor(kept)) {
+                        return erasuresOfFork(home, standIn, after).thenAccept(sources::add);
                     }
-                    successors().forEach(next -> sources.add((_, taker) -> fromHome(() -> homeOf(next), taker)));
+                    if (home != null && isForked) {
+                        ofFork.add(allOf(home));
+                    } else if (home != null) {
+                        boolean isBehind = archivedTo.getMax() > home.certainPosition();
+                        sources.add(isBehind ? 0 : sources.size(), allOf(home));
+                    }
+                    ofFork.forEach(floors -> sources.add(new LaterBars.OtherHistory(List.of(), floors)));
+                    return completedFuture(null);
+                })
+                .thenApply(_ -> {
+                    successors()
+                            .forEach(next -> sources.add(
+                                    (_, taker) -> at(() -> homeOf(next)).forEach(0, taker)));
                     return new LaterBars(
                             after,
                             sources,
@@ -88,15 +105,59 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                 });
     }
 
-    private CompletableFuture<List<ArchivedBars>> folders() {
+    private CompletableFuture<LaterBars.Source> erasuresOfFork(HomeRemains home, TenantEntry standIn, long kept) {
+        var log = new HomeLog(context, tenant.id(), home);
+        return ForkedErasures.read(patience, new Keys(tenant.seed()), log, at(home), parted(kept))
+                .thenApply(fork -> fork.onto(at(() -> homeOf(standIn)), kept));
+    }
+
+    private boolean leavesForkFor(@Nullable Prefix kept) {
+        return verdict().isForked() && kept instanceof Prefix.OfArchive archived && archived.tail() == null;
+    }
+
+    private long parted(long kept) {
+        return Math.clamp(verdict().partedAt().orElseThrow(), 0, kept);
+    }
+
+    /** Whether the folder of a forked tenant has its home's history, and not the other. */
+    private boolean isOwn(ArchivedBars folder) {
+        BackupSetting setting = archives.setting();
+        return folder.cluster() == setting.cluster() || !folder.archive().url().equals(setting.url());
+    }
+
+    /** Oldest first. Former archives are read only if they may have what the prefix lacks. */
+    private CompletableFuture<List<ArchivedBars>> folders(
+            @Nullable Prefix kept, @Nullable HomeRemains home, List<String> flaws) {
+        Verdict verdict = verdict();
+        boolean lacksArchived = verdict.isForked()
+                ? !leavesForkFor(kept)
+                : verdict.doubt() != null || verdict.furthest() > keptOf(kept, home);
+        if (home != null && !lacksArchived) {
+            return patience.with(this::presentFolders);
+        }
+        return patience.with(() -> FormerRemovals.find(archives, tenant, verdict.furthest()))
+                .thenCompose(former -> {
+                    flaws.addAll(former.flaws());
+                    return patience.with(this::presentFolders)
+                            .thenApply(present -> Stream.concat(former.folders().stream(), present.stream())
+                                    .toList());
+                });
+    }
+
+    private CompletableFuture<List<ArchivedBars>> presentFolders() {
         if (!archives.setting().hasArchive()) {
-            return CompletableFuture.completedFuture(List.of());
+            return completedFuture(List.of());
         }
         return OwnFolders.read(archives, context.directory().backups()).thenApply(own -> own.removalsOf(tenant));
     }
 
+    private Verdict verdict() {
+        return Objects.requireNonNullElse(context.directory().censuses().verdictOn(tenant.id()), Verdict.NONE);
+    }
+
     /** Entries that a loss has left in doubt have positions beyond the lost ones. */
-    private static long keptOf(long position, @Nullable HomeRemains home) {
+    private static long keptOf(@Nullable Prefix kept, @Nullable HomeRemains home) {
+        long position = kept == null ? 0 : kept.end();
         return home == null || home.unearned() == 0 ? position : Math.min(position, home.certainPosition());
     }
 
@@ -116,11 +177,19 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                 other.id());
     }
 
-    /** All of them, since its history may be another, whose positions say nothing. A floor that is there already does nothing. */
-    private CompletableFuture<Void> fromHome(Supplier<Address> home, Function<Bars, CompletableFuture<?>> taker) {
-        return BarsPage.forEach(
+    /** Its history may be another, whose positions say nothing. A floor that is there already does nothing. */
+    private LaterBars.Source allOf(HomeRemains home) {
+        return (_, taker) -> at(home).forEach(0, taker);
+    }
+
+    private LaterBars.Source at(HomeRemains home) {
+        return at(() -> new Address(home.shard(), tenant.id()));
+    }
+
+    private LaterBars.Source at(Supplier<Address> home) {
+        return (after, taker) -> BarsPage.forEach(
                 context.loop(),
-                key -> patience.with(() -> BarsPage.ask(context.groups(), home.get(), 0, key, context.deadline())),
+                key -> patience.with(() -> BarsPage.ask(context.groups(), home.get(), after, key, context.deadline())),
                 0,
                 taker);
     }

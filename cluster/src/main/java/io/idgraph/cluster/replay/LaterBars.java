@@ -1,6 +1,7 @@
 package io.idgraph.cluster.replay;
 
 import io.idgraph.cluster.history.LogSource;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Horizons;
 import java.util.List;
@@ -31,10 +32,15 @@ public record LaterBars(
     /** Hands over its pages one at a time, oldest first. */
     public interface Source {
         CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker);
+
+        /** They are run before the pages. */
+        default List<EventBatch> events() {
+            return List.of();
+        }
     }
 
-    /** The floors of a history that has gone on beside the one which is kept. Its horizons are of another policy. */
-    public record OtherHistory(Source source) implements Source {
+    /** The erasures of a history that has gone on beside the one which is kept. Its horizons are of another policy. */
+    public record OtherHistory(List<EventBatch> events, Source source) implements Source {
         @Override
         public CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker) {
             return source.forEach(0, bars -> taker.apply(new Bars(Horizons.NONE, bars.floors())));

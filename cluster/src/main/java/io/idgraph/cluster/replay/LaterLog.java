@@ -12,6 +12,7 @@ import io.idgraph.rpc.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -19,7 +20,12 @@ import java.util.function.Function;
 public record LaterLog(Loop loop, LogSource log, long after) {
     /** Hands over its policies, erasures and expiries in their order, a page at a time. */
     public CompletableFuture<Void> forEach(Function<List<LogEntry>, CompletableFuture<?>> taker) {
-        return forEachPage(page -> taker.apply(entriesOf(page)));
+        return forEach(Set.of(Op.ERASE, Op.EXPIRE), taker);
+    }
+
+    /** The same for its policies and these events. */
+    public CompletableFuture<Void> forEach(Set<Op> ops, Function<List<LogEntry>, CompletableFuture<?>> taker) {
+        return forEachPage(page -> taker.apply(entriesOf(page, ops)));
     }
 
     /** The position after which it first goes over to a later edition, if it does. */
@@ -58,7 +64,7 @@ public record LaterLog(Loop loop, LogSource log, long after) {
         });
     }
 
-    private List<LogEntry> entriesOf(List<HistoryRecord> page) {
+    private List<LogEntry> entriesOf(List<HistoryRecord> page, Set<Op> ops) {
         List<LogEntry> entries = new ArrayList<>();
         for (HistoryRecord record : page) {
             EventBatch events = LogEntry.eventsOf(record);
@@ -69,7 +75,7 @@ public record LaterLog(Loop loop, LogSource log, long after) {
             long position = record.before();
             for (EventCursor event = events.cursor(); event.next(); ) {
                 position++;
-                if (position > after && (event.op() == Op.ERASE || event.op() == Op.EXPIRE)) {
+                if (position > after && ops.contains(event.op())) {
                     entries.add(new LogEntry.OfEvent(position, event.event(), null, null));
                 }
             }

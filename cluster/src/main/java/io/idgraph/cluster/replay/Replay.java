@@ -95,7 +95,7 @@ public record Replay(Loop loop, GroupCalls groups) {
 
     private CompletableFuture<Void> removeBeyond(
             Horizons swept, TenantEntry standIn, LaterBars later, LaterExpiry expiry) {
-        return bar(standIn, later).thenCompose(highest -> {
+        return bar(standIn, later, swept.isEmpty()).thenCompose(highest -> {
             Horizons wanted = swept.raisedTo(expiry.toSweep(highest));
             return wanted.equals(swept)
                     ? CompletableFuture.completedFuture(null)
@@ -139,21 +139,24 @@ public record Replay(Loop loop, GroupCalls groups) {
     }
 
     /** Gives the highest horizons among the removals. */
-    private CompletableFuture<Horizons> bar(TenantEntry standIn, LaterBars later) {
+    private CompletableFuture<Horizons> bar(TenantEntry standIn, LaterBars later, boolean isFirstTime) {
         Horizons[] highest = {Horizons.NONE};
         return Sweep.over(
                         later.sources(),
                         1,
-                        source -> source.forEach(later.after(), bars -> {
-                            highest[0] = highest[0].raisedTo(bars.horizons());
-                            return bars.floors().isEmpty()
-                                    ? CompletableFuture.completedFuture(null)
-                                    : call(
-                                            standIn,
-                                            Method.BAR_STAND_IN,
-                                            (home, ref) -> new BarStandIn(home, ref, later.keptThroughFor(source), bars)
-                                                    .encode());
-                        }))
+                        source -> Sweep.over(
+                                        isFirstTime ? source.events() : List.of(), 1, events -> append(standIn, events))
+                                .thenCompose(_ -> source.forEach(later.after(), bars -> {
+                                    highest[0] = highest[0].raisedTo(bars.horizons());
+                                    return bars.floors().isEmpty()
+                                            ? CompletableFuture.completedFuture(null)
+                                            : call(
+                                                    standIn,
+                                                    Method.BAR_STAND_IN,
+                                                    (home, ref) -> new BarStandIn(
+                                                                    home, ref, later.keptThroughFor(source), bars)
+                                                            .encode());
+                                })))
                 .thenApply(_ -> highest[0]);
     }
 

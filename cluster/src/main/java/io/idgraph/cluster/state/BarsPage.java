@@ -24,7 +24,7 @@ import java.util.function.LongFunction;
 public record BarsPage(Bars bars, long nextKey) {
     public static final BarsPage NONE = new BarsPage(new Bars(Horizons.NONE, List.of()), Keys.END);
 
-    private static final int FLOORS_SEEN_MAX = 1024;
+    public static final int FLOORS_SEEN_MAX = 1024;
 
     public static BarsPage of(Home home, long after, long fromKey) {
         List<Floor> floors = new ArrayList<>();

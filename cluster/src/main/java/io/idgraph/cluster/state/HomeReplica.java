@@ -282,14 +282,14 @@ public final class HomeReplica {
         return lost.contains(position) || (position > rules.position() && position <= positionAfter(0));
     }
 
-    /** Whoever has followed the log to a lost position holds changes that the tenant no longer has. */
     public void requireNotLost(long position) {
         if (hasLost(position)) {
-            throw new ServiceException(
-                    Failure.GONE,
-                    "position " + position + " was lost when the tenant went back to an earlier state; "
-                            + "start again from an export");
+            throw LostPositions.gone(position);
         }
+    }
+
+    public long lastKeptBefore(long lostPosition) {
+        return lost.lastKeptBefore(lostPosition).orElse(rules.position());
     }
 
     /** The entries of another tenant's log that come next follow {@code after} there, and begin past {@code before}. */

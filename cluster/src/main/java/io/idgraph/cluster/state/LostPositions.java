@@ -1,9 +1,12 @@
 package io.idgraph.cluster.state;
 
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The positions that a tenant's log has leapt over. Clients may have seen some of them before the loss, but not the
@@ -22,8 +25,23 @@ final class LostPositions {
     }
 
     boolean contains(long position) {
-        return !ranges.isEmpty()
-                && ranges.stream().anyMatch(range -> range.lastKept() < position && position < range.leapEnd());
+        return !ranges.isEmpty() && lastKeptBefore(position).isPresent();
+    }
+
+    /** Empty unless the position is lost. */
+    OptionalLong lastKeptBefore(long position) {
+        return ranges.stream()
+                .filter(range -> range.lastKept() < position && position < range.leapEnd())
+                .mapToLong(Range::lastKept)
+                .findFirst();
+    }
+
+    /** Whoever has followed the log to a lost position holds changes that the tenant no longer has. */
+    static ServiceException gone(long position) {
+        return new ServiceException(
+                Failure.GONE,
+                "position " + position + " was lost when the tenant went back to an earlier state; "
+                        + "start again from an export");
     }
 
     void writeTo(ByteWriter out) {

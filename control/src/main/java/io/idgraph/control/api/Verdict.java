@@ -2,6 +2,7 @@ package io.idgraph.control.api;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public record Verdict(
     private static final String DOUBT = "more of it may have been archived: ";
 
     /** Likewise. */
-    private static final String FORK = "it went on without what the archive has ";
+    private static final String FORK = "it went on without what the archive has from position ";
 
     public static Verdict read(ByteReader in) {
         return new Verdict(in.smallVarint(), in.varint(), in.varint(), in.optional(ByteReader::string));
@@ -64,14 +65,23 @@ public record Verdict(
 
     /** The cause for a tenant that has served since this verdict, if an archive then turns out to have more from before. */
     public @Nullable String forkFrom(long archived) {
-        return isSound() && archived > furthest && archived != position
-                ? FORK + "from position " + (furthest + 1) + " to " + archived
-                : null;
+        return isSound() && archived > furthest && archived != position ? causeOfFork(furthest, archived) : null;
+    }
+
+    private static String causeOfFork(long parted, long archived) {
+        return FORK + (parted + 1) + " to " + archived;
     }
 
     /** For a tenant whose shard went back unnoticed, and so had no census. */
-    public static Verdict ofFork(long position, long archived) {
-        return new Verdict(0, position, archived, FORK + "up to position " + archived);
+    public static Verdict ofFork(long position, long parted, long archived) {
+        return new Verdict(0, position, archived, causeOfFork(parted, archived));
+    }
+
+    /** The last position that both histories have, if it {@link #isForked}. */
+    public OptionalLong partedAt() {
+        return cause != null && isForked()
+                ? OptionalLong.of(Long.parseLong(cause, FORK.length(), cause.indexOf(' ', FORK.length()), 10) - 1)
+                : OptionalLong.empty();
     }
 
     /** Whether its home and the archive have two histories, so that the home's higher position says nothing. */

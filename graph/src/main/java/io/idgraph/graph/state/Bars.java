@@ -57,7 +57,7 @@ public record Bars(Horizons horizons, List<Floor> floors) {
         EventBatch.Builder entries = new EventBatch.Builder();
         for (Floor floor : latest.values()) {
             Floor own = erasures.floorOf(floor.of());
-            if (keptThrough == OTHER_HISTORY && own != null && floor.hasNoErasureBeyond(own)) {
+            if (keptThrough == OTHER_HISTORY && own != null && own.hasReturnedSince(floor)) {
                 continue;
             }
             boolean isSuppressed = own != null && own.state() == Floor.State.SUPPRESSED;

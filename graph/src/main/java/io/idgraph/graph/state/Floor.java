@@ -88,6 +88,20 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
         return periods.getLast().state;
     }
 
+    /** The positions of its first erasure, and of each that followed a return. */
+    public List<Long> removals() {
+        return periods.stream()
+                .filter(period -> period.state != State.RETURNED)
+                .map(Period::position)
+                .toList();
+    }
+
+    /** False if an erasure of the identifier at this position cannot have acted. */
+    public boolean mayBeErasedAt(long position) {
+        Period period = periodAt(position);
+        return changedAt >= position && period != null && period.state != State.RETURNED;
+    }
+
     /** Whether the entry at this position came after an erasure of the identifier, and does not count it. */
     public boolean conceals(long position, Event entry) {
         Period before = periodAt(position - 1);
@@ -140,15 +154,11 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
                 erasedTs);
     }
 
-    /**
-     * For the floors of two histories, whose later positions have no order. They began with the same erasure, and only
-     * refused links or repeats can have changed this one since. A suppression does not say whether it is from before they
-     * parted, so it counts unless that would erase one who has returned.
-     */
-    boolean hasNoErasureBeyond(Floor other) {
-        return periods.getFirst().position == other.periods.getFirst().position
-                && erasedTs <= other.times().allUpTo()
-                && (state() != State.SUPPRESSED || other.state() != State.ERASED);
+    /** For the floors of two histories: both had erased her, and here she has come back after all that the other erased. */
+    boolean hasReturnedSince(Floor other) {
+        return state() == State.RETURNED
+                && periods.getFirst().position == other.periods.getFirst().position
+                && other.erasedTs <= times().allUpTo();
     }
 
     /** Every link that it covers now counts as erased. */
