@@ -6,5 +6,5 @@
 - **Cause.** Any change in the new era gave an outdated floor a higher position than the archive's.
 - **Fix.** A forked home's floor never lifts a suppression. It is passed over if both histories began with the same
   erasure, and the archive covers all that it has erased.
-- **Cost.** An `unsuppress` since the restore must be sent again, like the links of that time.
+- **Since then** the recovery [replays the events](forked-recovery-halves-an-erasure.md), and needs this only where their log is gone.
 - **Tests.** `LateArchiveTest.aLinkThatAnOutdatedSuppressionRefusedErasesNobody`, and the two after it.

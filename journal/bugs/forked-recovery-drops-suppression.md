@@ -6,6 +6,6 @@
 - **Cause.** A floor with no newer time than the archive's was skipped, whatever its state.
 - **Fix.** A suppressed floor is skipped only if the archive has her suppressed or returned.
 - **Test.** `LateArchiveTest.soDoesOneThatIsDatedBeforeAnErasureThatBothHistoriesHave`.
-- **Cost, and what is left.** A floor does not say whether its suppression is from before the histories parted. So an
-  archived `unsuppress` can be undone if she has not returned, and the backdated suppression is still dropped if she has.
-  The next two tests show both. Recording the suppression's position was not tried.
+- **That was not enough.** A floor does not say whether its suppression is from before the histories parted. So an
+  archived `unsuppress` was undone if she had not returned, and the backdated suppression was still dropped if she had.
+  The next two tests show both, and pass since the recovery [replays the events](forked-recovery-halves-an-erasure.md).
