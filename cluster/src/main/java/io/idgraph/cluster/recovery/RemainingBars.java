@@ -125,14 +125,11 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
         return folder.cluster() == setting.cluster() || !folder.archive().url().equals(setting.url());
     }
 
-    /** Oldest first. Former archives are read only if they may have what the prefix lacks. */
+    /** Oldest first.  */
     private CompletableFuture<List<ArchivedBars>> folders(
             @Nullable Prefix kept, @Nullable HomeRemains home, List<String> flaws) {
         Verdict verdict = verdict();
-        boolean lacksArchived = verdict.isForked()
-                ? !leavesForkFor(kept)
-                : verdict.doubt() != null || verdict.furthest() > keptOf(kept, home);
-        if (home != null && !lacksArchived) {
+        if (!mayLackFormer(kept, home)) {
             return patience.with(this::presentFolders);
         }
         return patience.with(() -> FormerRemovals.find(archives, tenant, verdict.furthest()))
@@ -142,6 +139,17 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                             .thenApply(present -> Stream.concat(former.folders().stream(), present.stream())
                                     .toList());
                 });
+    }
+
+    /** Whether a former archive may have removals that neither the prefix nor the home has. */
+    private boolean mayLackFormer(@Nullable Prefix kept, @Nullable HomeRemains home) {
+        Verdict verdict = verdict();
+        if (verdict.isForked()) {
+            return home == null || !leavesForkFor(kept);
+        }
+        return kept instanceof Prefix.OfArchive
+                ? verdict.furthest() > kept.rank()
+                : home == null || verdict.doubt() != null || verdict.furthest() > keptOf(kept, home);
     }
 
     private CompletableFuture<List<ArchivedBars>> presentFolders() {
