@@ -8,5 +8,5 @@
 - **Rejected:** keeping the old register beside the new. 0.5.0 would then skip the chained removals in silence.
 - **Fix:** a recovery at level 1 takes the newest snapshot that it can load, ends the log before the upgrade's entry, and applies the later removals. It needs `--yes`, and says that a finalize would bring the rest. With that the failed step works, and is in the manual again.
 - **Cost:** at level 1 a recovery reads its archived log twice. The way back leads through the new release and a new URL. Nodes of 0.5.0 that start on the copies at once still wait in their census, and serve nothing.
-- **Left:** a second tester showed that `restore` needs `--to` for a tenant made after the copies. No fix has been tried, and `aTenantThatWasMadeAfterTheCopiesIsRestoredUpToTheUpgrade` is expected to fail.
+- **A second tester** showed that `restore` needed `--to` for a tenant made after the copies. With `--yes` it now finds that position itself, and passes over later snapshots. See `aTenantThatWasMadeAfterTheCopiesIsRestoredUpToTheUpgrade` and the test after it.
 - **Test:** `FirstLevelBackupTest.itsTenantsCanServeAtTheFirstLevelSoThatTheOlderReleaseCanReturn`, and with real 0.5.0 nodes `RollingUpgradeTest.copiesFromBeforeTheFinalizeTakeAClusterBackWithItsLaterErasures`.

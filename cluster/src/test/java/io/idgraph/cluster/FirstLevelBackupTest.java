@@ -10,6 +10,7 @@ import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cold backup from before an upgrade was finalized is restored beside an archive from after that. */
 class FirstLevelBackupTest {
@@ -103,7 +103,6 @@ class FirstLevelBackupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a recovery ends its log before the upgrade", withExceptions = AssertionError.class)
     void aTenantThatWasMadeAfterTheCopiesIsRestoredUpToTheUpgrade() {
         archive.archive();
         cluster.world.runFor(10_000);
@@ -119,6 +118,23 @@ class FirstLevelBackupTest {
                 RestoreFixture.URL, "young", RestoreRequest.END, RestoreRequest.END, null, 0, 0, false, true);
 
         assertThat(archive.failureOf(withConsent)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suchARestoreNeedsConsentAndHasTheLaterErasures(boolean isSnapshotTaken) {
+        goBack(isSnapshotTaken);
+        RestoreFixture other = archive.elsewhere(new TestCluster(
+                2, TestCluster.TINY, _ -> 4L << 30, 3, _ -> 1, _ -> new Levels(Levels.FIRST, Levels.FIRST)));
+        RestoreRequest request = RestoreFixture.one("shop", null, 0);
+
+        assertThat(other.failureOf(request)).contains("finalize");
+        TenantEntry restored = other.restore(ArchiveScenes.withYes(request));
+
+        assertThat(other.export(restored))
+                .flatMap(ProfileView::members)
+                .map(Object::toString)
+                .containsExactly("login:bob");
     }
 
     private void upgrade() {

@@ -14,7 +14,7 @@ public final class Editions {
     /** For a tenant whose log has given it no policy. Its leader upgrades it like any other. */
     public static final Policy COMMON_POLICY = Policy.defaultOf(COMMON);
 
-    /** Why a recovery leaves out the end of an archived tenant. */
+    /** Why a recovery or restore leaves out the end of an archived tenant. */
     public static final String REST_IS_LATER =
             "the rest was archived at a later level, and comes back only if you run idgraph upgrade finalize first";
 

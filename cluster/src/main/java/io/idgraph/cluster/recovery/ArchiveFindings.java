@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.OwnFolders;
@@ -159,7 +160,8 @@ record ArchiveFindings(
                     folders.archive(),
                     patience,
                     sources.stream().map(Registers.Source::folder).toList(),
-                    level);
+                    Long.MAX_VALUE,
+                    Editions.at(level));
         }
     }
 }

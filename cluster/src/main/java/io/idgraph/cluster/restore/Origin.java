@@ -11,6 +11,7 @@ import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.snapshot.SnapshotSearch;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
@@ -48,10 +49,11 @@ record Origin(
     record Search(Archive archive, Patience patience, Registers registers, List<Registers.Source> sources) {
         /** The newest that is sound. */
         CompletableFuture<Origin> newest() {
-            return atMost(RestoreRequest.END, true);
+            return atMost(RestoreRequest.END, true, Edition.CURRENT);
         }
 
-        CompletableFuture<Origin> atMost(long position, boolean passesDamage) {
+        /** @param edition a snapshot of a later one is passed over like damage */
+        CompletableFuture<Origin> atMost(long position, boolean passesDamage, Edition edition) {
             Registers.Source latest = sources.getFirst();
             List<Registers.Source> line = sources.stream()
                     .filter(source ->
@@ -60,7 +62,7 @@ record Origin(
             List<TenantFolder> folders =
                     line.stream().map(Registers.Source::folder).toList();
             return (passesDamage
-                            ? SnapshotSearch.among(archive, patience, folders, position)
+                            ? SnapshotSearch.loadableAmong(archive, patience, folders, position, edition)
                             : SnapshotSearch.newestAmong(archive, patience, folders, position))
                     .thenApply(found -> {
                         Base base = Optional.ofNullable(found.snapshot())

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.restore;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
@@ -254,7 +255,10 @@ final class RestoreJob {
             return CompletableFuture.completedFuture(null);
         }
         return new Origin.Search(archive, patience, registers, sources)
-                .atMost(Math.min(request.from(), request.to()), request.acceptsLoss())
+                .atMost(
+                        Math.min(request.from(), request.to()),
+                        request.acceptsLoss(),
+                        Editions.at(context.directory().level()))
                 .thenAccept(origin ->
                         tenants.put(name, new TenantRestore(tools, request, name, origin, present.get(source))));
     }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.restore;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.ArchivedBars;
@@ -9,6 +10,7 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.logarchive.ArchivedRun;
 import io.idgraph.cluster.replay.LaterBars;
+import io.idgraph.cluster.replay.LaterLog;
 import io.idgraph.cluster.replay.Replay;
 import io.idgraph.cluster.replay.Witness;
 import io.idgraph.cluster.snapshot.Patience;
@@ -17,6 +19,7 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
@@ -68,6 +71,9 @@ final class TenantRestore {
     private final Set<String> losses = new LinkedHashSet<>();
 
     private @Nullable ArchivedRun log;
+    /** The position that was asked for, or else the last that a cluster of this level can reach. */
+    private long to;
+
     private boolean isBuilding;
     private boolean isGivenUp;
 
@@ -85,6 +91,7 @@ final class TenantRestore {
         context = tools.context();
         patience = new Patience(context.loop(), PATIENCE_MILLIS);
         base = origin.base();
+        to = request.to();
         build = newBuild(origin, name);
         live = namesake != null
                         && namesake.lineage().root() == base.lineage().root()
@@ -148,6 +155,23 @@ final class TenantRestore {
      */
     CompletableFuture<Void> follow(@Nullable ArchivedRun run) {
         log = run;
+        return endBeforeLaterLevel().thenCompose(_ -> requireConsent(run));
+    }
+
+    private CompletableFuture<Void> endBeforeLaterLevel() {
+        Edition edition = Editions.at(context.directory().level());
+        if (log == null || to != RestoreRequest.END || edition == Edition.CURRENT) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return new LaterLog(context.loop(), log, base.position())
+                .endOf(edition)
+                .thenAccept(end -> end.filter(position -> position > 0).ifPresent(position -> {
+                    to = position;
+                    losses.add(Editions.REST_IS_LATER + "; --yes gives the tenant up to position " + position);
+                }));
+    }
+
+    private CompletableFuture<Void> requireConsent(@Nullable ArchivedRun run) {
         long end = run == null ? base.position() : run.end();
         if (end == 0) {
             throw Origin.noSnapshotBefore(origin.oldest());
@@ -156,7 +180,7 @@ final class TenantRestore {
         return Sweep.over(
                         origin.bars(),
                         1,
-                        folder -> patience.with(() -> folder.flawsAfter(Math.min(end, request.to())))
+                        folder -> patience.with(() -> folder.flawsAfter(Math.min(end, to)))
                                 .thenAccept(flaws -> {
                                     if (!flaws.isEmpty()) {
                                         incomplete.add(folder);
@@ -213,8 +237,8 @@ final class TenantRestore {
         isBuilding = true;
         return addLatestRemovals()
                 .thenCompose(_ -> addArchivedWitness(era))
-                .thenCompose(_ -> build.run(
-                        log, request.to(), made -> addLiveWitness().thenCompose(_ -> finish(made, era, beforeOpening))))
+                .thenCompose(_ ->
+                        build.run(log, to, made -> addLiveWitness().thenCompose(_ -> finish(made, era, beforeOpening))))
                 .whenComplete((_, thrown) -> {
                     isBuilding = false;
                     if (thrown != null) {
@@ -252,7 +276,7 @@ final class TenantRestore {
             return CompletableFuture.completedFuture(null);
         }
         return new LatestRemovals(tools, patience, origin, newest -> newBuild(newest, name))
-                .past(Math.min(request.to(), log.end()), log)
+                .past(Math.min(to, log.end()), log)
                 .thenAccept(pages -> removals.add(origin.bars().size(), (_, taker) -> Sweep.over(pages, 1, taker)))
                 .exceptionally(thrown -> doWithout(
                         "its last erasures could not be worked out from its log, and must be sent again", thrown));
@@ -267,7 +291,7 @@ final class TenantRestore {
         }
         String unusedName = "last-" + build.lineage().text();
         return new Witnesses(tools, patience, origin)
-                .archived(Math.min(request.to(), log.end()), era, last -> newBuild(last, unusedName))
+                .archived(Math.min(to, log.end()), era, last -> newBuild(last, unusedName))
                 .thenAccept(found -> found.ifPresent(witnesses::add))
                 .exceptionally(thrown -> doWithout(NO_WITNESS, thrown));
     }
@@ -347,7 +371,7 @@ final class TenantRestore {
 
     /** Only a guide, since a leap counts as a great many. */
     private long eventsUpTo(long position) {
-        long end = Math.min(Math.min(position, request.to()), log == null ? 0 : log.end());
+        long end = Math.min(Math.min(position, to), log == null ? 0 : log.end());
         return Math.clamp(end - base.position(), 0, Integer.MAX_VALUE);
     }
 }

@@ -50,16 +50,15 @@ public final class SnapshotSearch {
     /** Reads every part, and goes back as far as it must. */
     public static CompletableFuture<Found> among(
             Archive archive, Patience patience, List<TenantFolder> folders, long atMost) {
-        var search = new SnapshotSearch(archive, patience, folders);
-        return search.list(atMost).thenCompose(candidates -> search.choose(candidates, true));
+        return loadableAmong(archive, patience, folders, atMost, Edition.CURRENT);
     }
 
-    /** The same, and past those that a cluster of this level cannot load. */
+    /** The same, and past those of later editions. */
     public static CompletableFuture<Found> loadableAmong(
-            Archive archive, Patience patience, List<TenantFolder> folders, int level) {
+            Archive archive, Patience patience, List<TenantFolder> folders, long atMost, Edition latest) {
         var search = new SnapshotSearch(archive, patience, folders);
-        search.latest = Editions.at(level);
-        return search.list(Long.MAX_VALUE).thenCompose(candidates -> search.choose(candidates, true));
+        search.latest = latest;
+        return search.list(atMost).thenCompose(candidates -> search.choose(candidates, true));
     }
 
     /** Passes over a damaged one only for another at its position, as an idle tenant has. Without such, no part is read. */
