@@ -16,24 +16,22 @@ import java.util.concurrent.CompletableFuture;
  * A tenant's removals in the archives that its cluster has left.
  *
  * @param folders oldest first
- * @param flaws why others could not be found
  */
-record FormerRemovals(List<ArchivedBars> folders, List<String> flaws) {
+record FormerRemovals(List<ArchivedBars> folders) {
     /**
      * Fails while one that was not abandoned is out of reach, since consent to a loss is none to a failure that may pass.
      *
      * @param furthest the highest position that the tenant's census saw
      */
     static CompletableFuture<FormerRemovals> find(Archives archives, TenantEntry tenant, long furthest) {
-        var found = new FormerRemovals(new ArrayList<>(), new ArrayList<>());
+        var found = new FormerRemovals(new ArrayList<>());
         List<BackupSetting.Former> left = archives.setting().former().stream()
                 .filter(former -> former.sources().isEmpty() && former.holdsPurges())
                 .toList();
         return Sweep.over(
                         left,
                         1,
-                        former -> Archive.flawIn(found.add(archives.open(former.url()), former, tenant, furthest))
-                                .thenAccept(flaw -> flaw.ifPresent(found.flaws::add)))
+                        former -> Archive.flawIn(found.add(archives.open(former.url()), former, tenant, furthest)))
                 .handle((_, thrown) -> {
                     if (thrown != null) {
                         ServiceException cause = ServiceException.of(thrown);

@@ -35,13 +35,14 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
     CompletableFuture<Optional<String>> flawAfter(@Nullable Prefix kept, @Nullable HomeRemains home) {
         long after = keptOf(kept, home);
         List<String> flaws = new ArrayList<>();
-        if (!verdict().isSound() && verdict().furthest() > after) {
+        if ((!verdict().isSound() && verdict().furthest() > after)
+                || (!tenant.isListedAsLost() && mayLackFormer(kept, home))) {
             archives.setting().former().reversed().stream()
                     .filter(former -> former.sources().isEmpty())
                     .forEach(former -> flaws.add((former.holdsPurges() ? "the log in " : "") + "the former archive "
                             + former.url() + " is read only if you run idgraph backup set with it first"));
         }
-        return folders(kept, home, flaws)
+        return patience.with(this::presentFolders)
                 .thenCompose(folders -> Sweep.over(
                         folders,
                         1,
@@ -67,7 +68,7 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
         var archivedTo = new LongSummaryStatistics();
         List<LaterBars.Source> sources = new ArrayList<>();
         List<LaterBars.Source> ofFork = new ArrayList<>();
-        return folders(kept, home, new ArrayList<>())
+        return folders(kept, home)
                 .thenCompose(folders -> Sweep.over(
                         folders,
                         1,
@@ -125,20 +126,16 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
         return folder.cluster() == setting.cluster() || !folder.archive().url().equals(setting.url());
     }
 
-    /** Oldest first.  */
-    private CompletableFuture<List<ArchivedBars>> folders(
-            @Nullable Prefix kept, @Nullable HomeRemains home, List<String> flaws) {
-        Verdict verdict = verdict();
-        if (!mayLackFormer(kept, home)) {
-            return patience.with(this::presentFolders);
-        }
-        return patience.with(() -> FormerRemovals.find(archives, tenant, verdict.furthest()))
-                .thenCompose(former -> {
-                    flaws.addAll(former.flaws());
-                    return patience.with(this::presentFolders)
-                            .thenApply(present -> Stream.concat(former.folders().stream(), present.stream())
-                                    .toList());
-                });
+    /** Oldest first. */
+    private CompletableFuture<List<ArchivedBars>> folders(@Nullable Prefix kept, @Nullable HomeRemains home) {
+        CompletableFuture<List<ArchivedBars>> ofFormer = mayLackFormer(kept, home)
+                ? patience.with(() ->
+                                FormerRemovals.find(archives, tenant, verdict().furthest()))
+                        .thenApply(FormerRemovals::folders)
+                : completedFuture(List.of());
+        return ofFormer.thenCompose(former -> patience.with(this::presentFolders)
+                .thenApply(present ->
+                        Stream.concat(former.stream(), present.stream()).toList()));
     }
 
     /** Whether a former archive may have removals that neither the prefix nor the home has. */
