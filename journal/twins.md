@@ -69,3 +69,11 @@ These were reasoned through, and not built.
   cure that, and let the filler join strangers in every older file.
 - A floor could carry the times of clocks that are over 30 days fast, as a span. Such a span can cover years of her real links.
 - A replay must keep its source's positions, so it cannot add the `detach` entries that a whole tenant's large erasure never needed.
+
+## Since those verdicts
+
+[`L C`, `E1 C`, `L E2 C`](bugs/introduction-outlived-second-email.md) now splits. A fix for [a suppressed email](bugs/suppressed-email-dropped-a-buyer.md) was built and undone.
+No second reader has tried to refute these:
+
+- `L E1` is reverted after `L E2` was held. E2 may be hers. Or the deploy sent her right email, and E2 gets a gift. The rules take the split, and do so for a card too.
+- Before `upgrade finalize`, replicas must equal those of 0.5.0, so no rule can be mended. On real nodes, a redelivery after 0.4.0 and a return after 0.2.0 are right once it has run. A cookie of 0.2.0 still expires late, as the first table says.

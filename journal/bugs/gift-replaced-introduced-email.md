@@ -13,3 +13,5 @@ back.
 her own email is confirmed there.
 
 **Test.** The first three scenarios of `thefts.txt`.
+
+**Since then** [a gift parts her again](introduction-outlived-second-email.md), but its recipient stays out.

@@ -10,9 +10,12 @@ made no new pair.
 
 **Failed attempt.** At first any second email contested. [That gave her a gift's recipient](gift-replaced-introduced-email.md).
 
-**Still open.** The guest stays while her own email is held, which ends with a confirmed link or one on a later day. A
-confirmation that does not name the browser leaves him there until a link names her email and that browser again. The events
-are those of a gift after a true introduction. `OpenSecondContactsTest.anUnconfirmedSecondEmailUndoesAnIntroduction`.
+**Second fix.** The guest still stayed while her own email was held. Any second email now contests again. The held email keeps
+its place, and an introduced login or email takes no other unconfirmed, even through a card. So no recipient gains by the part.
+`OpenSecondContactsTest.anUnconfirmedSecondEmailUndoesAnIntroduction` shows it.
+
+**Cost.** A gift on her browser parts her from an email that was only introduced, until a link names both. Her erasure then
+only lists it as a held partner. Three scenarios of `thefts.txt` had forbidden that part, and now demand it.
 
 **Test.** `weak-pairs.txt`, "A guest's email leaves though the customer's own first comes unconfirmed", and
 `UnknownHistoryTest`.

@@ -72,7 +72,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a revert takes no confirmation back", withExceptions = AssertionError.class)
     void friendsWhomOnlyALimitHeldStayOut() {
         List<String> friends = IntStream.range(0, 8)
                 .mapToObj("email:friend%d@gmail.com"::formatted)
@@ -103,7 +102,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "it still counts as her first email", withExceptions = AssertionError.class)
     void aRevertedEmailDoesNotReturnThroughHerCard() {
         long from = graph.link(BAD, ADA, EVE);
         graph.link(GOOD, ADA, HERS);

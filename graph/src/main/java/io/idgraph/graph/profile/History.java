@@ -76,7 +76,12 @@ public final class History {
         return matchIn(history) == age + 1;
     }
 
-    /** A match never changes, so this leaves one alone. */
+    /** It becomes its own match, so that nobody passes as that, and nobody takes the place. */
+    public static long withVoidMatch(long history, long ownAge) {
+        return withMatch(history & (HELD | ((1L << MATCH_SHIFT) - 1)), ownAge);
+    }
+
+    /** It leaves an earlier match alone. */
     public static long withMatch(long history, long age) {
         return hasMatch(history) ? history : history | (age + 1) << MATCH_SHIFT;
     }

@@ -9,9 +9,13 @@ import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
+import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.result.Was;
@@ -139,6 +143,22 @@ final class Cutter {
         }
         if (claim != null && reverts) {
             watch.uncountPartners(a, b);
+        }
+        if (claim != null && !claim.isHeld() && id.isOfRevert()) {
+            distrustMatch(a, Seniors.Role.LOGIN);
+            distrustMatch(a, Seniors.Role.EMAIL);
+        }
+    }
+
+    /** A match passes a held claim because it came first, which it may owe to the reverted pair. */
+    private static void distrustMatch(End end, Seniors.Role role) {
+        Profile profile = end.profile();
+        int person = profile.seniors().oldest(role);
+        long history = person == IdentifierList.ABSENT ? History.BLANK : profile.history(person);
+        if (History.hasMatch(history)
+                && History.is(history, History.HELD_EMAIL | History.LOST_EMAIL)
+                && !History.is(history, History.INTRODUCED)) {
+            profile.setHistory(person, History.withVoidMatch(history, profile.age(person)));
         }
     }
 

@@ -20,6 +20,10 @@ record RevertId(List<String> words) {
         return new RevertId(counts ? List.of(id.split("-")) : List.of());
     }
 
+    boolean isOfRevert() {
+        return !words.isEmpty();
+    }
+
     /** Whether the pair was neither linked nor held. */
     boolean saysNew() {
         return words.contains("new");

@@ -172,10 +172,11 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
 
     /** Otherwise a gift's recipient or giver would take the place of a right pair while that is held. */
     private boolean wouldPassAHeldClaim(Party own, Party other) {
+        long waits = History.HELD_EMAIL | History.INTRODUCED;
         if (!has(own, Kind.LOGIN)) {
-            return has(own, Kind.EMAIL) && has(other, Kind.LOGIN) && waitsForAnother(own, other, History.HELD_EMAIL);
+            return has(own, Kind.EMAIL) && has(other, Kind.LOGIN) && waitsForAnother(own, other, waits);
         }
-        long emails = History.HELD_EMAIL | (lostItsEmail(claim.reason()) ? 0 : History.LOST_EMAIL);
+        long emails = waits | (lostItsEmail(claim.reason()) ? 0 : History.LOST_EMAIL);
         return (gainsItsFirst(Kind.EMAIL, own, other) && waitsForAnother(own, other, emails))
                 || (gainsItsFirst(Kind.PHONE, own, other) && own.person().is(History.HELD_PHONE));
     }

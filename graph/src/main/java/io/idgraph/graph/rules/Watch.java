@@ -134,9 +134,11 @@ final class Watch {
         return home.erasures().floorOf(end.array, end.offset) != null || new UsedBeforeExpiry(home).includes(end);
     }
 
-    /** Such a pair contests nothing, since parting her from her email would leave its place to the recipient. */
+    /** Such a pair contests nothing. An email does from the fifth edition: it may be hers, and the introduced one a guest's. */
     private boolean mayBeAGifts(End a, End b, Claim claim) {
-        return claim.is(LinkFlags.DOUBTED) && !(isFifth() && (claim.is(LinkFlags.CONFIRMED) || a.sharesProfileWith(b)));
+        boolean hasEmail = a.kind == Kind.EMAIL || b.kind == Kind.EMAIL;
+        return claim.is(LinkFlags.DOUBTED)
+                && !(isFifth() && (hasEmail || claim.is(LinkFlags.CONFIRMED) || a.sharesProfileWith(b)));
     }
 
     private void contestIfOverlooked(End end, Kind partner, boolean doubted) {

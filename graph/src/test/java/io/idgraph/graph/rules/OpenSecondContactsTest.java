@@ -21,9 +21,6 @@ class OpenSecondContactsTest {
     private final LocalTenant tenant = new LocalTenant();
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "it looks like a gift's: journal/bugs/introduction-outlived-second-email.md")
     void anUnconfirmedSecondEmailUndoesAnIntroduction() {
         String guest = "email:guest@example.com";
         tenant.apply(link(NOW, ADA, "cookie:c"), link(NOW, guest, "cookie:c"), link(NOW + 1, ADA, EMAIL, "cookie:c"));

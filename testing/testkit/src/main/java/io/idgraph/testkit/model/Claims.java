@@ -140,6 +140,11 @@ final class Claims {
         if (claim == null) {
             return Stream.empty();
         }
+        if (claim.linked && unlink.isOfRevert()) {
+            Stream.of(claim.first.profile.oldestLogin, claim.first.profile.oldestEmail)
+                    .filter(Objects::nonNull)
+                    .forEach(Member::distrustMatch);
+        }
         delete(claim);
         if (reverts && !last.counted()) {
             claim.first.uncountPartner(claim.second);
@@ -236,7 +241,10 @@ final class Claims {
     }
 
     private void attempt(Claim claim, boolean released) {
-        boolean mayBeAGift = claim.doubted && !claim.confirmed && claim.isApart();
+        boolean mayBeAGift = claim.doubted
+                && !claim.confirmed
+                && claim.isApart()
+                && claim.ends().stream().noneMatch(end -> end.is("email"));
         contest(claim.first, claim.second, mayBeAGift);
         contest(claim.second, claim.first, mayBeAGift);
         HoldReason reason = blocks.hasAnEndOf(claim) ? HoldReason.BLOCKED : holds.barrier(claim);

@@ -79,9 +79,11 @@ public record Event(
 
     /** Whether its ID is a revert's, and has this word for what its pair was. */
     boolean saysItWas(String word) {
-        return id != null
-                && id.matches("revert-(new-|weld-)?[0-9]+(-[a-z]+)*")
-                && (id + "-").contains("-" + word + "-");
+        return isOfRevert() && (id + "-").contains("-" + word + "-");
+    }
+
+    boolean isOfRevert() {
+        return id != null && id.matches("revert-(new-|weld-)?[0-9]+(-[a-z]+)*");
     }
 
     /** Whether no client sent it. */

@@ -86,6 +86,14 @@ record Holds(Policy policy) {
     private static boolean passesAHeldClaim(Member end, Claim claim) {
         Profile other = claim.otherThan(end).profile;
         Member person = personOf(end.profile);
+        if (person != null && person.introduced) {
+            String wanted = person.is("login") ? "email" : "login";
+            if (end.profile.count(wanted) == 0
+                    && other.count(wanted) > 0
+                    && !Objects.equals(personOf(other), person.match)) {
+                return true;
+            }
+        }
         return person != null
                 && Stream.concat(
                                 person.heldContacts.stream(),

@@ -99,6 +99,14 @@ final class Member {
         everPaired.computeIfPresent(partner.kind, (_, count) -> count == 0 || count >= COUNTLESS ? count : count - 1);
     }
 
+    void distrustMatch() {
+        if (match != null
+                && !introduced
+                && (heldContacts.contains("email") || heldContacts.contains("login") || !lostContacts.isEmpty())) {
+            match = this;
+        }
+    }
+
     List<Claim> links() {
         return claims.values().stream().filter(Claim::isLinked).toList();
     }
