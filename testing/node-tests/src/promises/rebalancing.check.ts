@@ -23,7 +23,14 @@ async function nextMove(nodes: Nodes): Promise<void> {
     return logs.join().split("PlacementWanted").length;
   };
   const before = await decisions();
-  await eventually("a move to begin", async () => (await decisions()) > before);
+  const hasBegun = async () => (await decisions()) > before;
+  const patience = performance.now() + 45_000;
+  await eventually("a move, or none", async () => (await hasBegun()) || performance.now() > patience);
+  if (!(await hasBegun())) {
+    // The moves between steps may have left the balancer none to make.
+    await nodes.up(nodes.size + 1);
+  }
+  await eventually("a move to begin", hasBegun);
   await sleep(below(700));
 }
 
