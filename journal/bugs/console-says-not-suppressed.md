@@ -1,0 +1,7 @@
+# The console said that a suppression was lifted
+
+- **Found by** a model testing keys, quotas and the console.
+- **It showed** when a fast clock had dated the suppression.
+- **Cause:** the page ignored the status `stale`.
+- **Fix:** it says that she is still suppressed.
+- **Test:** `pages.test.ts`. It was not run without the fix.
