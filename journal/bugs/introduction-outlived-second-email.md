@@ -19,3 +19,10 @@ only lists it as a held partner. Three scenarios of `thefts.txt` had forbidden t
 
 **Test.** `weak-pairs.txt`, "A guest's email leaves though the customer's own first comes unconfirmed", and
 `UnknownHistoryTest`.
+
+**Second reader.** Another model checked the two changed demands against the manual of 0.5.0.
+
+- It says that an introduction is undone when its browser meets a second email. The three scenarios had demanded the opposite. They still forbid
+  each merge that they forbade.
+- It says that an introduced email needs confirming before another login takes it. `ManyHeldPairsTest.aSplitThatAPartOvertakesStillHasAllItsPiecesRetried`
+  had another login's card take one unconfirmed. Its pair is now confirmed, with the same demands, and the next test has the old events and forbids the merge.

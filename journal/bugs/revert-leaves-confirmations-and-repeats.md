@@ -4,5 +4,5 @@
 - **Confirmations stay.** A deploy confirmed eight held invitations, of which a limit held four. The revert retracted the other four, and those then joined. The effective log does not list a pair that stays held and gains a confirmation. Release 0.5.0 has it too.
 - **A second run can split.** `Welds` replays today's links, so after somebody's unlink a right pair looks as if it had needed the wrong one. It is judged anew, and may stay held. A second run that merged strangers went with [revert's retries](revert-freed-a-gift.md).
 - **Tests:** `RevertRetriesTest.friendsWhomOnlyALimitHeldStayOut` and the next, expected to fail.
-- **The first is since fixed.** The log's `before` lists such a pair, and the revert retracts it with its doubt. The cost is that a right held pair goes too, until its next link.
+- **A fix for the first was built and undone.** The log's `before` listed such a pair, and the revert retracted it. A second model found that this broke the manual of 0.5.0, where earlier pairs and confirmations stay: it also retracted right pairs that were only waiting for room. Taking back just the confirmation breaks the same sentence. And a pair that keeps its confirmation joins at its next try, so sparing it the retry only puts that off.
 - **A lead:** without its excuse for confirmations, `RevertPropertyTest` fails at seed 1228, where a good key links two welds again between a revert's events. The cause was not found, so the excuse stays.

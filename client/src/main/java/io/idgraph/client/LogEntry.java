@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param wereCut those of {@code wereHeld} that had been linked until a block cut them
  * @param within those of {@code linked} whose ends were in one profile already. Empty before the fifth edition of the rules
  * @param introductions those of {@code linked} that introduced a login and an email. The same holds
- * @param before for those of {@code linked} that were held or introduced, each pair that it confirmed and left held,
- *     and each pair of an unlink or a hold. The same holds
+ * @param before for those of {@code linked} that were held or introduced, and each pair of an unlink or a hold. The same holds
  */
 public record LogEntry(
         long position,
@@ -73,13 +72,6 @@ public record LogEntry(
 
     Optional<Before> stateOf(List<String> pair) {
         return before.stream().filter(each -> each.pair().containsAll(pair)).findFirst();
-    }
-
-    List<List<String>> confirmedButHeld() {
-        return before.stream()
-                .map(Before::pair)
-                .filter(pair -> (op.equals("link") || op.equals("release")) && !linked.contains(pair))
-                .toList();
     }
 
     /** As it spells them. */

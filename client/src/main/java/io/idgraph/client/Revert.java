@@ -218,12 +218,6 @@ public final class Revert {
                 retract(entry, pair, false);
             }
         }
-        for (List<String> pair : isReverted ? entry.confirmedButHeld() : List.<List<String>>of()) {
-            noteEndOfLink(names.of(pair), earlierLinks.beforeLink(entry, pair));
-            if (!wasLinked(names.of(pair)) && !wrong.containsKey(names.of(pair))) {
-                retract(entry, pair, false);
-            }
-        }
         earlierLinks.follow(entry);
     }
 
@@ -311,9 +305,7 @@ public final class Revert {
             doubts.add(pair);
         }
         long since = before == null ? entry.position() : before.since();
-        boolean isNew = before == null
-                ? !entry.wereHeld().contains(pair) && !entry.confirmedButHeld().contains(pair)
-                : before.isNew();
+        boolean isNew = before == null ? !entry.wereHeld().contains(pair) : before.isNew();
         List<String> was = before != null && (before.isLinked() || !before.was().isEmpty())
                 ? before.was()
                 : entry.stateOf(pair).map(LogEntry.Before::was).orElse(List.of());

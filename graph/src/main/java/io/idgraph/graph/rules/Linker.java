@@ -13,7 +13,6 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.policy.Level;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
@@ -148,22 +147,9 @@ final class Linker {
             }
             noteBefore(a, b, before);
         }
-        if (before != null && confirmsWithoutLinking(a, b, before, after)) {
-            noteBefore(a, b, before);
-        }
         isEffective |= before == null
                 || before.reason() != after.reason()
                 || before.is(LinkFlags.CONFIRMED) != after.is(LinkFlags.CONFIRMED);
-    }
-
-    /** Such a pair may link later on the strength of this event. A cut pair or a browser's needs no confirming. */
-    private boolean confirmsWithoutLinking(End a, End b, Claim before, Claim after) {
-        return after.isHeld()
-                && after.is(LinkFlags.CONFIRMED)
-                && !before.is(LinkFlags.CONFIRMED | Claim.CUT)
-                && home.edition().isAtLeast(Edition.FIFTH)
-                && (before.is(LinkFlags.DOUBTED)
-                        || a.level(home.limits()).orLower(b.level(home.limits())) != Level.BROWSER);
     }
 
     private void noteBefore(End a, End b, @Nullable Claim held) {

@@ -1,10 +1,12 @@
 package io.idgraph.graph.repair;
 
 import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.flagged;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.rules.LocalTenant;
@@ -22,6 +24,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** An end's held pairs can be found however many they are, and their retries keep their order across steps. */
 class ManyHeldPairsTest {
     private static final String KIOSK = "device:kiosk";
+    private static final String GUEST = "email:guest@example.com";
     private static final int CUT = 3000;
     private static final int HELD = 4000;
 
@@ -97,18 +100,29 @@ class ManyHeldPairsTest {
 
     @Test
     void aSplitThatAPartOvertakesStillHasAllItsPiecesRetried() {
-        String guest = "email:guest@example.com";
+        overtakeASplitAfter(flagged(Flags.CONFIRMED, 4, GUEST, "crm:b"));
+
+        assertThat(tenant.repair()).extracting(Event::op).containsExactly(Op.PART, Op.RETRY);
+        assertThat(tenant.together(GUEST, "login:b")).isTrue();
+    }
+
+    @Test
+    void butNoRetryGivesAnIntroducedEmailToAnotherLoginUnconfirmed() {
+        overtakeASplitAfter(link(4, GUEST, "crm:b"));
+
+        assertThat(tenant.repair()).extracting(Event::op).containsExactly(Op.PART);
+        assertThat(tenant.together(GUEST, "login:b")).isFalse();
+    }
+
+    private void overtakeASplitAfter(Event claimOfGuest) {
         tenant.apply(
                 link(1, "login:a", "cookie:c"),
-                link(2, guest, "cookie:c"),
+                link(2, GUEST, "cookie:c"),
                 link(3, "login:b", "crm:b"),
-                link(4, guest, "crm:b"),
+                claimOfGuest,
                 link(5, "login:a", "cookie:wrong"));
 
         tenant.apply(event(Op.UNLINK, "u", 6, "login:a", "cookie:wrong"), link(7, "login:c", "cookie:c"));
-
-        assertThat(tenant.repair()).extracting(Event::op).containsExactly(Op.PART, Op.RETRY);
-        assertThat(tenant.together(guest, "login:b")).isTrue();
     }
 
     @Test
