@@ -115,7 +115,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "an introduced match is never voided", withExceptions = AssertionError.class)
     void norDoesOneThatABrowserHadIntroduced() {
         graph.link(GOOD, ADA, BROWSER);
         long from = graph.link(BAD, EVE, BROWSER);
@@ -124,6 +123,36 @@ class RevertRetriesTest extends RevertStory {
         graph.link(GOOD, EVE, "card:1");
 
         revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void norOneThatWasPartedFromHerBeforeTheRevert() {
+        graph.link(GOOD, ADA, BROWSER);
+        long from = graph.link(BAD, EVE, BROWSER);
+        graph.link(GOOD, ADA, HERS, BROWSER);
+        revertFrom(from);
+
+        graph.link(GOOD, ADA, "card:1");
+        graph.link(GOOD, EVE, "card:1");
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void anIntroductionIsProvisionalAgainThoughAGiftWasHeldAndANewerPairGoesFirst() {
+        graph.link(GOOD, ADA, BROWSER);
+        graph.link(GOOD, EVE, BROWSER);
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.link(BAD, ADA, EVE);
+        graph.link(BAD, ADA, "cookie:wrong");
+        revertFrom(from);
+
+        graph.link(GOOD, ADA, "cookie:c2");
+        graph.link(GOOD, EVE, "cookie:c2");
+        graph.link(GOOD, BOB, BROWSER);
+        graph.link(GOOD, BOB, "cookie:c2");
 
         assertThat(graph.together(ADA, EVE)).isFalse();
     }

@@ -24,7 +24,10 @@ public final class History {
     /** An unsure link has named this login or email, so its seen time may be ahead. */
     public static final long SEEN_UNSURE = 1 << 19;
 
-    /** This login has named an email that somebody else had first. Like the next two, it is never cleared. */
+    /** Its match may have come first only through a pair that was reverted. Like the next three, it is never cleared. */
+    public static final long DISTRUSTS_MATCH = 1L << 60;
+
+    /** This login has named an email that somebody else had first. */
     public static final long LOST_EMAIL = 1L << 61;
 
     /** An email was held apart from this login as unconfirmed, or this email from a login that had none. */
@@ -32,9 +35,9 @@ public final class History {
 
     public static final long HELD_PHONE = 1L << 63;
 
-    private static final long HELD = LOST_EMAIL | HELD_EMAIL | HELD_PHONE;
-    /** In the stored form those three follow the other flags. */
-    private static final int HELD_SHIFT = 41;
+    private static final long HELD = DISTRUSTS_MATCH | LOST_EMAIL | HELD_EMAIL | HELD_PHONE;
+    /** In the stored form those four follow the other flags. */
+    private static final int HELD_SHIFT = 40;
 
     private static final long LOGINS = 3 | 7 << 10;
     private static final long EMAILS = 3 << 2 | 7 << 13;
@@ -76,12 +79,7 @@ public final class History {
         return matchIn(history) == age + 1;
     }
 
-    /** It becomes its own match, so that nobody passes as that, and nobody takes the place. */
-    public static long withVoidMatch(long history, long ownAge) {
-        return withMatch(history & (HELD | ((1L << MATCH_SHIFT) - 1)), ownAge);
-    }
-
-    /** It leaves an earlier match alone. */
+    /** A match never changes, so this leaves one alone. */
     public static long withMatch(long history, long age) {
         return hasMatch(history) ? history : history | (age + 1) << MATCH_SHIFT;
     }

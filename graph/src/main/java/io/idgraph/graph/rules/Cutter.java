@@ -23,6 +23,7 @@ import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -144,21 +145,22 @@ final class Cutter {
         if (claim != null && reverts) {
             watch.uncountPartners(a, b);
         }
-        if (claim != null && !claim.isHeld() && id.isOfRevert()) {
-            distrustMatch(a, Seniors.Role.LOGIN);
-            distrustMatch(a, Seniors.Role.EMAIL);
+        if (claim != null && id.isOfRevert() && (!claim.isHeld() || claim.linkedUntil() != 0)) {
+            for (End end : List.of(a, b)) {
+                distrustMatch(end, Seniors.Role.LOGIN);
+                distrustMatch(end, Seniors.Role.EMAIL);
+            }
         }
     }
 
     /** A match passes a held claim because it came first, which it may owe to the reverted pair. */
-    private static void distrustMatch(End end, Seniors.Role role) {
+    private void distrustMatch(End end, Seniors.Role role) {
         Profile profile = end.profile();
         int person = profile.seniors().oldest(role);
-        long history = person == IdentifierList.ABSENT ? History.BLANK : profile.history(person);
-        if (History.hasMatch(history)
-                && History.is(history, History.HELD_EMAIL | History.LOST_EMAIL)
-                && !History.is(history, History.INTRODUCED)) {
-            profile.setHistory(person, History.withVoidMatch(history, profile.age(person)));
+        long history = person == IdentifierList.ABSENT || !profile.hasHistories() ? History.BLANK : profile.history(person);
+        if (History.hasMatch(history) && History.is(history, History.HELD_EMAIL | History.LOST_EMAIL)) {
+            profiles.willChange(end.draft());
+            profile.setHistory(person, history | History.DISTRUSTS_MATCH);
         }
     }
 

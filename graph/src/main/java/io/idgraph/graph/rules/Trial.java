@@ -182,7 +182,8 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
     }
 
     private static boolean waitsForAnother(Party own, Party other, long anyOfFlags) {
-        return own.person().is(anyOfFlags) && !own.person().isMatchedWith(other.person());
+        Member person = own.person();
+        return person.is(anyOfFlags) && (person.is(History.DISTRUSTS_MATCH) || !person.isMatchedWith(other.person()));
     }
 
     private static boolean gainsItsFirst(Kind kind, Party end, Party other) {

@@ -15,6 +15,7 @@ final class Claim {
     HoldReason reason;
 
     boolean linked;
+    boolean hasLinked;
     boolean confirmed;
     boolean doubted;
 

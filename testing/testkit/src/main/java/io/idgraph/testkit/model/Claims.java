@@ -140,8 +140,9 @@ final class Claims {
         if (claim == null) {
             return Stream.empty();
         }
-        if (claim.linked && unlink.isOfRevert()) {
-            Stream.of(claim.first.profile.oldestLogin, claim.first.profile.oldestEmail)
+        if (claim.hasLinked && unlink.isOfRevert()) {
+            claim.ends().stream()
+                    .flatMap(end -> Stream.of(end.profile.oldestLogin, end.profile.oldestEmail))
                     .filter(Objects::nonNull)
                     .forEach(Member::distrustMatch);
         }
@@ -294,6 +295,7 @@ final class Claims {
     private void join(Claim claim) {
         held.remove(claim);
         claim.reason = null;
+        claim.hasLinked = true;
         claim.cut = false;
         claim.deferred = false;
         claim.intact = false;

@@ -90,7 +90,7 @@ record Holds(Policy policy) {
             String wanted = person.is("login") ? "email" : "login";
             if (end.profile.count(wanted) == 0
                     && other.count(wanted) > 0
-                    && !Objects.equals(personOf(other), person.match)) {
+                    && !person.trustsAsMatch(personOf(other))) {
                 return true;
             }
         }
@@ -99,7 +99,7 @@ record Holds(Policy policy) {
                                 person.heldContacts.stream(),
                                 person.lostContacts.stream().filter(_ -> !claim.hasLostAnEmail()))
                         .filter(kind -> end.profile.count(kind) == 0 && other.count(kind) > 0)
-                        .anyMatch(kind -> kind.equals("phone") || !Objects.equals(personOf(other), person.match));
+                        .anyMatch(kind -> kind.equals("phone") || !person.trustsAsMatch(personOf(other)));
     }
 
     private static @Nullable Member personOf(Profile profile) {

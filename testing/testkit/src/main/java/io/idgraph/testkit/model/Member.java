@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,8 @@ final class Member {
     boolean introduced;
     boolean contested;
 
+    private boolean distrustsMatch;
+
     private final Map<String, Integer> everPaired = HashMap.newHashMap(1);
 
     Member(String key, String name, long birth, long profileId, long version) {
@@ -100,11 +103,12 @@ final class Member {
     }
 
     void distrustMatch() {
-        if (match != null
-                && !introduced
-                && (heldContacts.contains("email") || heldContacts.contains("login") || !lostContacts.isEmpty())) {
-            match = this;
-        }
+        distrustsMatch |= match != null
+                && (heldContacts.contains("email") || heldContacts.contains("login") || !lostContacts.isEmpty());
+    }
+
+    boolean trustsAsMatch(@Nullable Member other) {
+        return !distrustsMatch && Objects.equals(other, match);
     }
 
     List<Claim> links() {
