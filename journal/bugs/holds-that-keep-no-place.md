@@ -6,4 +6,5 @@
 - **Her own email sets no flag** if it is blocked, or if another login keeps it from her card. `BlockedCustomersTest.noGiftPassesAFirstEmailThatCameWhileItWasBlocked` shows the first.
 - **A reverted email** stays her match, so it needs no confirming when her card brings it back. `RevertRetriesTest.aRevertedEmailDoesNotReturnThroughHerCard`.
 - **Blocks of both the login and the email** let two browsers link for good between them. `BlockedCustomersTest.blocksOfBothDoNotMakeAnIntroductionFinal`.
-- **The reverted email is since fixed.** A revert that cuts a link voids the match of that profile's login or email, if something was held from it. The cost is that her own first email then needs confirming to return. An introduced match stays, since provisional pairs rest on it. That case is reasoned, and has no test.
+- **The reverted email is since fixed.** A revert of a pair that was ever linked makes the login or email beside it distrust its match, if something was held from it. The cost is that her own first email then needs confirming to return. `RevertRetriesTest.aRevertedEmailDoesNotReturnThroughHerCard` and the next two.
+- **The first form of that fix overwrote the match,** and a second model found two faults by reading it. It had to spare an introduced match, so an introduced email still returned. And a later unlink of the same revert no longer knew the two as matched, so a wrong pair kept a guest's introduction final: `anIntroductionIsProvisionalAgainThoughAGiftWasHeldAndANewerPairGoesFirst`. A flag of its own mends both, and takes one of the match's 40 bits.

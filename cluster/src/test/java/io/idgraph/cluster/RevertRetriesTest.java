@@ -89,6 +89,32 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
+    void soDoesOneThatLinkedInsideAWrongMerge() {
+        revertFrom(weldAFriend());
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a revert takes no confirmation back", withExceptions = AssertionError.class)
+    void andOneThatTheRangeConfirmedInsideItsWrongMerge() {
+        long from = weldAFriend();
+        graph.confirm(BAD, HERS, EVE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    private long weldAFriend() {
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, HERS, EVE);
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, HERS, EVE);
+        return from;
+    }
+
+    @Test
     @ExpectedToFail(value = "welds are sought among today's links", withExceptions = AssertionError.class)
     void aSecondRunAfterAnUnlinkJudgesNothingAnew() {
         graph.link(GOOD, HERS, BROWSER);

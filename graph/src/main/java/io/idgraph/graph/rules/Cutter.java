@@ -157,7 +157,8 @@ final class Cutter {
     private void distrustMatch(End end, Seniors.Role role) {
         Profile profile = end.profile();
         int person = profile.seniors().oldest(role);
-        long history = person == IdentifierList.ABSENT || !profile.hasHistories() ? History.BLANK : profile.history(person);
+        long history =
+                person == IdentifierList.ABSENT || !profile.hasHistories() ? History.BLANK : profile.history(person);
         if (History.hasMatch(history) && History.is(history, History.HELD_EMAIL | History.LOST_EMAIL)) {
             profiles.willChange(end.draft());
             profile.setHistory(person, history | History.DISTRUSTS_MATCH);

@@ -88,9 +88,7 @@ record Holds(Policy policy) {
         Member person = personOf(end.profile);
         if (person != null && person.introduced) {
             String wanted = person.is("login") ? "email" : "login";
-            if (end.profile.count(wanted) == 0
-                    && other.count(wanted) > 0
-                    && !person.trustsAsMatch(personOf(other))) {
+            if (end.profile.count(wanted) == 0 && other.count(wanted) > 0 && !person.trustsAsMatch(personOf(other))) {
                 return true;
             }
         }
