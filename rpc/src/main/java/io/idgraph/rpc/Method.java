@@ -88,7 +88,8 @@ public enum Method {
     HOLD_ROOM,
     TAKE_OVER_RESTORES,
     NOTE_DEBT,
-    END_HOME;
+    END_HOME,
+    LIST_POSITIONS_KEPT;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

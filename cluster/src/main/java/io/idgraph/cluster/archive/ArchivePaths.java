@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
  * CLUSTER/closed                             the cluster went on without this archive
  * CLUSTER/succeeded                          so did one that was restored from it. A running cluster deletes this
  *     ...-CLUSTER                            the folder of that one in its own archive, if it had one at the restore
+ * CLUSTER/next                               the setting that followed, once it was committed. A running cluster deletes this
  * CLUSTER/damage                             what a check found
  * CLUSTER/extents/OBJECTS-MILLIS-NONCE       each shard's count of log objects, and a bound on pruning. Each replaces the one before
  * CLUSTER/extents/kept                       there has been one, so there must be one, and its bound holds
@@ -56,6 +57,10 @@ public final class ArchivePaths {
 
     public static String closed(long cluster) {
         return number(cluster) + "/closed";
+    }
+
+    public static String next(long cluster) {
+        return number(cluster) + "/next";
     }
 
     public static String succeeded(long cluster) {

@@ -104,11 +104,14 @@ public record Register(
 
     /** That of the catalog in the cluster's newest, or 0. */
     public static CompletableFuture<Long> newestVersion(Archive archive, long cluster) {
+        return versions(archive, cluster).thenApply(all -> all.stream().reduce(0L, Math::max));
+    }
+
+    public static CompletableFuture<List<Long>> versions(Archive archive, long cluster) {
         return archive.list(ArchivePaths.registers(cluster))
                 .thenApply(children -> children.stream()
                         .filter(ArchivePaths::isRegister)
-                        .map(child -> HexFormat.fromHexDigitsToLong(child, 0, 16))
-                        .reduce(0L, Math::max));
+                        .map(child -> HexFormat.fromHexDigitsToLong(child, 0, 16)).toList());
     }
 
     /** Nothing reads them once that version is saved. */

@@ -38,7 +38,7 @@ final class FormerArchives {
     private CompletableFuture<Boolean> visit(Former one) {
         if (one.awaitsMark()) {
             return new Leaving(context, new BackupSetting(one.url(), 0, one.cluster()), BackupSetting.NONE)
-                    .mark()
+                    .markAfterChange()
                     .thenCompose(_ -> replace(one, one.with(false, one.holdsPurges())));
         }
         return context.archives()

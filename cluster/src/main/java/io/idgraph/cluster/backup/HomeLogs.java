@@ -1,5 +1,8 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.Failure;
 import io.idgraph.cluster.backup.BackupMessages.SurveyLogs;
 import io.idgraph.cluster.backup.BackupMessages.SurveyedLogs;
 import io.idgraph.cluster.history.ArchiveMarks;
@@ -23,8 +26,23 @@ record HomeLogs(Shards shards) {
             Shard shard = shards.leader(request.shard());
             long objects = shard.histories().archived().objectsUnder(request.cluster());
             return CompletableFuture.completedFuture(
-                    new SurveyedLogs(objects, partsOn(shard, request.cluster())).encode());
-        });
+                    new SurveyedLogs(objects, partsOn(shard, request.cluster())).encode()); });
+        calls.serve(Method.LIST_POSITIONS_KEPT, (_, in) -> CompletableFuture.completedFuture(positionsKept(shards.leaderEvenIfClosed(in.smallVarint()))));
+    }
+
+    /** Where each home was before its latest leap. Throws until the shard has compared itself with its archived log. */
+    private static ByteWriter positionsKept(Shard shard) {
+        if (!shard.isClosed() && !shard.histories().archived().isCounted()) {
+            throw new ServiceException(Failure.UNAVAILABLE, "shard " + shard.id() + " has yet to read the archive");
+        }
+        Map<Integer, Long> kept = new TreeMap<>();
+        for (TenantReplica tenant : shard.tenants()) {
+            HomeReplica home = tenant.ownership().activeOrLeaving();
+            if (home != null && tenant.whySetAside() == null) {
+                kept.put(tenant.ref().id(), home.certainPosition());
+            }
+        }
+        return new ByteWriter().list(kept.entrySet(), (one, out) -> out.varint(one.getKey()).varint(one.getValue()));
     }
 
     private List<LogSurvey.Part> partsOn(Shard shard, long cluster) {

@@ -103,7 +103,7 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
 
     /** {@link StrayMarks} may have taken the mark back just before the change. */
     private CompletableFuture<?> markAgain() {
-        return Waits.until(context.loop(), context.loop().millis() + SECOND_WAIT_MILLIS, mark().handle((_, thrown) -> {
+        return Waits.until(context.loop(), context.loop().millis() + SECOND_WAIT_MILLIS, markAfterChange().handle((_, thrown) -> {
             if (thrown != null) {
                 markLater();
             }
@@ -115,13 +115,21 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
         context.loop().schedule(RETRY_MILLIS, () -> {
             BackupSetting now = context.catalog().setting();
             if (!now.url().equals(old.url()) || now.cluster() != old.cluster()) {
-                Futures.whenDone(
-                        mark(), (_, failure) -> Optional.ofNullable(failure).ifPresent(_ -> markLater()));
+                Futures.whenDone(markAfterChange(), (_, failure) -> Optional.ofNullable(failure).ifPresent(_ -> markLater()));
             }
         });
     }
 
-    CompletableFuture<Void> mark() {
+    /** The first mark may be that of a call that failed, so only this one tells {@link ForgottenCatalog} of a change. */
+    CompletableFuture<Void> markAfterChange() {
+        BackupSetting now = context.catalog().setting();
+        boolean hasLeft = old.writes() && old.cluster() != now.cluster();
+        return mark().thenCompose(_ -> hasLeft && context.directory().level() >= Levels.SECOND
+                ? put(ArchivePaths.next(old.cluster()), new ByteWriter().add(now::writeTo))
+                : completedFuture(null));
+    }
+
+    private CompletableFuture<Void> mark() {
         if (old.writes()) {
             return old.cluster() == next.cluster() ? completedFuture(null) : put(ArchivePaths.closed(old.cluster()));
         }
@@ -145,12 +153,15 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
         return registers.clustersWithAnyOf(known, catalog.tenants());
     }
 
-    /** A create fails if it finds an earlier mark just as that is taken back. */
     private CompletableFuture<Void> put(String mark) {
-        Archive archive = context.archives().open(old.url());
-        return archive.create(mark, new ByteWriter())
+        return put(mark, new ByteWriter());
+    }
+
+    /** A create fails if it finds an earlier mark just as that is taken back. */
+    private CompletableFuture<Void> put(String mark, ByteWriter content) { Archive archive = context.archives().open(old.url());
+        return archive.create(mark, content)
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND
-                        ? archive.create(mark, new ByteWriter())
+                        ? archive.create(mark, content)
                         : CompletableFuture.failedFuture(thrown))
                 .thenAccept(_ -> {});
     }

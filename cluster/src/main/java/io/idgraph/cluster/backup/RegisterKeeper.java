@@ -29,6 +29,7 @@ final class RegisterKeeper {
     private final Archive archive;
     private final long cluster;
     private final StrayMarks strayMarks;
+private final ForgottenCatalog forgotten;
     private final Set<Long> rivals = new HashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private List<String> copies = List.of();
@@ -53,6 +54,7 @@ final class RegisterKeeper {
         archive = destination.archive();
         cluster = destination.cluster();
         strayMarks = new StrayMarks(context, archive, cluster);
+forgotten = new ForgottenCatalog(context, archive, cluster);
     }
 
     /** Whether the archive has a register, as it must before any snapshot. */
@@ -127,7 +129,7 @@ final class RegisterKeeper {
                 + register.revoked().size();
         isBusy = true;
         CompletableFuture<List<String>> saving =
-                register.save(archive, cluster, version, context.loop().random());
+                forgotten.ruleOut().thenCompose(_ -> register.save(archive, cluster, version, context.loop().random()));
         Futures.whenDone(saving, (saved, failure) -> {
             isBusy = false;
             long now = context.loop().millis();

@@ -186,7 +186,7 @@ final class CensusArchive {
                                 folders.archive(),
                                 census,
                                 reports,
-                                hasServed ? _ -> Optional.empty() : folders::doubtAfterBackup)
+                                hasServed ? _ -> doubtOnceServed(folders) : folders::doubtAfterBackup)
                         .find(tenants.stream()
                                 .map(tenant -> soughtIn(folders, tenant, hasServed))
                                 .toList())
@@ -196,6 +196,11 @@ final class CensusArchive {
                                             found.put(tenant.id(), new Reach(0, "the archive has its deletion")));
                             return found;
                         }));
+    }
+
+    /** A cluster that has served and only reads its archive is on unmarked snapshots. */
+    private static Optional<String> doubtOnceServed(OwnFolders folders) {
+        return folders.isWriting() ? Optional.empty() : folders.doubtAfter(folders.own());
     }
 
     private Sought soughtIn(OwnFolders folders, Case tenant, boolean hasServed) {

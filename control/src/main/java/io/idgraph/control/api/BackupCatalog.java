@@ -36,6 +36,9 @@ public interface BackupCatalog {
     /** False only if the tenants' names, the keys and the revocations are as they were at that version. */
     boolean mayHaveChangedSince(long version);
 
+    /** Whether the catalog has had this version, as far as this node's copy has got. */
+    boolean hasHad(long version);
+
     /** Revokes those that are not yet, even unknown ones, and completes once every reachable node knows. */
     CompletableFuture<Void> revoke(Collection<KeyHash> hashes, long deadline);
 

@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Deletion;
@@ -154,6 +155,12 @@ public sealed interface Change {
     /** A shard has found that it lacks what it once archived. Since level 2. */
     record ForkFound(int tenant, Verdict verdict) implements Change {}
 
+    /**
+     * The archive shows that the control group has gone back unmarked, so all is done as after a restore. It does nothing
+     * unless the cluster still writes to that folder. Since level 2.
+     */
+    record RollbackFound(Rollback rollback) implements Change {}
+
     /** Does nothing if a change of the same {@link SettingDates subject} that was sent later has come first. From level 2. */
     record Dated(int subject, long sentAt, Change change) implements Change {}
 
@@ -217,7 +224,8 @@ public sealed interface Change {
             case 57 -> new ShardGivenUp(in.smallVarint());
             case 60 -> new BackupSet(BackupSetting.read(in), BackupSetting.read(in));
             case 67 -> new ForkFound(in.smallVarint(), Verdict.read(in));
-            case 66 -> new EraClaimed(in.varint());
+            case 68 -> new RollbackFound(Rollback.read(in));
+case 66 -> new EraClaimed(in.varint());
             case 61 -> new BackupSetWithCensus(BackupSetting.read(in), BackupSetting.read(in));
             case 85 -> new Dated(Math.toIntExact(in.zigzag()), in.zigzag(), read(in));
             case 70 -> new Marked(in.i64());
@@ -307,7 +315,8 @@ public sealed interface Change {
                 out.u8(60).add(before::writeTo).add(setting::writeTo);
             case ForkFound(int tenant, var verdict) ->
                 verdict.writeTo(out.u8(67).varint(tenant));
-            case EraClaimed(long era) -> out.u8(66).varint(era);
+            case RollbackFound(var rollback) -> rollback.writeTo(out.u8(68));
+case EraClaimed(long era) -> out.u8(66).varint(era);
             case BackupSetWithCensus(var before, var setting) ->
                 out.u8(61).add(before::writeTo).add(setting::writeTo);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));

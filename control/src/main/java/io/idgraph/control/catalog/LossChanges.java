@@ -1,5 +1,6 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Levels;
@@ -27,6 +28,19 @@ record LossChanges(Catalog catalog) {
         catalog.losses().restored(restore, catalog.backup, catalog.level());
         catalog.backup = catalog.backup.readOnly();
         noteColdEra(catalog.lossSeconds());
+    }
+
+    void rolledBack(Rollback rollback) {
+        if (catalog.backup.cluster() == rollback.folder()) {
+            catalog.backup = rollback.lastWritten();
+            restored(new Change.ClusterRestored(false, List.of()));
+            rollback.positionsKept().forEach((id, kept) -> {
+                TenantRecord tenant = catalog.tenant(id);
+                if (tenant != null && !tenant.entry().isStandIn()) {
+                    catalog.losses().noteKept(id, kept);
+                }
+            });
+        }
     }
 
     void setArchive(BackupSetting before, BackupSetting setting, boolean needsCensus) {

@@ -38,7 +38,7 @@ public final class LossRecords {
     /** Whether keys will be suspended unless the open census applies the archive's revocations. */
     private boolean awaitsRevocations;
 
-    /** The version from which the catalog leapt at its last loss. It is 0 once a census has ended. */
+    /** The version from which the catalog leapt at its last loss. It is 0 once a census of all has ended. */
     long versionAtLoss;
 
     /** From a restore until the cluster next writes to an archive. The first level does not keep it. */
@@ -150,8 +150,8 @@ public final class LossRecords {
                         awaitsArchive ? Verdict::followedUnarchivedBy : Verdict::followedBy));
         keysSuspended |= awaitsRevocations && !result.hasAppliedRevocations();
         awaitsRevocations = false;
-        versionAtLoss = 0;
-        lastEnded = census.number();
+        versionAtLoss = census.coversAll() ? 0 : versionAtLoss;
+ lastEnded = census.number();
         return true;
     }
 
@@ -170,6 +170,10 @@ public final class LossRecords {
 
     void noteFork(int tenant, Verdict verdict) {
         verdicts.merge(tenant, verdict, Verdict::followedBy);
+    }
+
+    void noteKept(int tenant, long position) {
+        verdicts.merge(tenant, new Verdict(0, position, position, null), (old, next) -> old.isSound() ? next : old);
     }
 
     void resumeKeys() {

@@ -91,6 +91,11 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
     }
 
     @Override
+    public boolean hasHad(long version) {
+        return version <= copy.catalog().version() && !copy.catalog().hasSkipped(version);
+    }
+
+    @Override
     public CompletableFuture<Void> revoke(Collection<KeyHash> hashes, long deadline) {
         List<KeyHash> missing = hashes.stream()
                 .filter(hash -> copy.catalog().keys().findRevoked(hash.id()) == null)

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.KeyEntry;
@@ -85,6 +86,11 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
     @Override
     public CompletableFuture<Void> noteFork(int tenant, Verdict verdict, long deadline) {
         return link.commit(deadline, new Change.ForkFound(tenant, verdict));
+    }
+
+    @Override
+    public CompletableFuture<Void> noteRollback(Rollback rollback, long deadline) {
+        return link.commit(deadline, new Change.RollbackFound(rollback));
     }
 
     @Override
