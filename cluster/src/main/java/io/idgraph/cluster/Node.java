@@ -1,5 +1,7 @@
 package io.idgraph.cluster;
 
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.control.leader.ControlMachine;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.BackupService;
@@ -134,7 +136,9 @@ public final class Node {
                 settings.replication(),
                 group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : shards.create(group));
 
-        var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
+        replicas.setHousekeeping((group, entry) -> group == ShardEntry.CONTROL_GROUP ? ControlMachine.isHousekeeping(entry) : Command.isHousekeeping(entry));
+
+var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
         var archives = new Archives(platform, control.directory().backups());
         control.reportProblems(archives::problems);
         var meter = new ReadMeter(loop);

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 
 /** Unmarked clones of every volume run on the same machines, and then the originals start. */
 class ClonedVolumesTest {
@@ -39,7 +39,7 @@ class ClonedVolumesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the cluster may as well have moved to the clones", withExceptions = AssertionError.class)
+    
     void norDoesOneWhileTheyAreStopped() {
         startAtOtherPaths(false);
 

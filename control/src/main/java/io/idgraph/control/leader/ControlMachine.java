@@ -57,7 +57,18 @@ public final class ControlMachine implements StateMachine {
         outages = new Outages(settings);
     }
 
-    static byte[] entryOf(List<Change> changes) {
+    /** Whether the entry has only what a start alone brings about. */
+public static boolean isHousekeeping(byte[] entry) {
+return changesIn(entry).stream().allMatch(change -> change instanceof Change.Leapt || change instanceof Change.NodeJoined || change instanceof Change.ReplicasSeen || change instanceof Change.HomeSeen);
+}
+
+private static List<Change> changesIn(byte[] entry) {
+var in = new ByteReader(entry);
+in.requireVersion("an entry of the control log", ENTRY_FORMAT_VERSION);
+return in.list(Change::read);
+}
+
+static byte[] entryOf(List<Change> changes) {
         return new ByteWriter()
                 .u8(ENTRY_FORMAT_VERSION)
                 .list(changes, Change::writeTo)
@@ -66,9 +77,7 @@ public final class ControlMachine implements StateMachine {
 
     @Override
     public @Nullable Object apply(byte[] entry) {
-        var in = new ByteReader(entry);
-        in.requireVersion("an entry of the control log", ENTRY_FORMAT_VERSION);
-        for (Change change : in.list(Change::read)) {
+        for (Change change : changesIn(entry)) {
             catalog.apply(change);
             if (change instanceof Change.ReplicasWanted order) {
                 moves.noteOrder(order.shard(), loop.millis());

@@ -49,7 +49,8 @@ public final class SharedLog {
     private final List<LogSegment> segments = new ArrayList<>();
     private final List<Consumer<ByteWriter>> riders = new ArrayList<>();
 
-    private Batch gathering = new Batch();
+    private Housekeeping housekeeping = (_, _) -> false;
+private Batch gathering = new Batch();
     private @Nullable Batch syncing;
     private @Nullable ByteWriter spareFrame;
     private @Nullable LogSegment draft;
@@ -79,7 +80,11 @@ public final class SharedLog {
         this.cache = new EntryCache(settings.cacheBytes());
     }
 
-    /** Continues after recovered segments. They are never written to again. */
+    public void setHousekeeping(Housekeeping known) {
+housekeeping = known;
+}
+
+/** Continues after recovered segments. They are never written to again. */
     void resume(List<LogSegment> recovered, long firstFreeNumber) {
         segments.addAll(recovered);
         nextNumber = firstFreeNumber;
@@ -154,6 +159,9 @@ public final class SharedLog {
     }
 
     void append(RecordKind kind, int group, StoredEntry entry) {
+if (note.isUnusedClone() && !housekeeping.covers(group, entry.cached())) {
+note.noteUse();
+}
         ByteWriter out = record().constant(kind).i32(group).varint(entry.index());
         entry.cached().write(out);
         entry.offset = (long) out.size() - entry.length();

@@ -19,10 +19,12 @@ final class SyncNote {
         UNKNOWN
     }
 
-    private record Content(long identity, int segment, int writer, long salt, long length) {
+    private record Content(long identity, int segment, int writer, long salt, long length, boolean isUnusedClone) {
         static Content of(byte[] note) {
             var in = new ByteReader(note);
-            return new Content(in.i64(), in.i32(), in.i32(), in.i64(), in.i64());
+            long identity = in.i64();
+int segment = in.i32();
+return new Content(identity, segment & ~UNUSED_CLONE, in.i32(), in.i64(), in.i64(), (segment & UNUSED_CLONE) != 0);
         }
 
         boolean isBy(int node) {
@@ -34,7 +36,10 @@ final class SyncNote {
         }
     }
 
-    private final Disk disk;
+    /** A bit of the segment's number. */
+private static final int UNUSED_CLONE = 1 << 31;
+
+private final Disk disk;
 
     /** Never zero, which is what releases up to 0.3.0 left in its place. */
     private final int writer;
@@ -44,7 +49,10 @@ final class SyncNote {
     /** Whether this directory has started while a clone ran. The note says so by clearing the writer's lowest bit. */
     private boolean ranBesideClone;
 
-    SyncNote(Disk disk, String node) {
+    /** Whether this directory is a clone of one on this machine, and has logged nothing since that a client could miss. */
+private boolean isUnusedClone;
+
+SyncNote(Disk disk, String node) {
         this.disk = disk;
         this.writer = node.hashCode() << 1 | 1;
     }
@@ -58,13 +66,21 @@ final class SyncNote {
         isWithheld = withholds;
     }
 
-    void write(LogSegment newest) {
+    boolean isUnusedClone() {
+return isUnusedClone;
+}
+
+void noteUse() {
+isUnusedClone = false;
+}
+
+void write(LogSegment newest) {
         if (isWithheld) {
             return;
         }
         disk.note(new ByteWriter(Disk.NOTE_BYTES)
                 .i64(newest.link.identity())
-                .i32(Math.toIntExact(newest.number))
+                .i32(Math.toIntExact(newest.number) | (isUnusedClone ? UNUSED_CLONE : 0))
                 .i32(ranBesideClone ? writer ^ 1 : writer)
                 .i64(newest.file.salt())
                 .i64(newest.length)
@@ -72,8 +88,8 @@ final class SyncNote {
     }
 
     /**
-     * A clone with a later segment has run since it was made. If it has stopped, and never started beside another, it
-     * ran in this one's place. Otherwise either may be a rehearsal, and only the peers can tell which.
+     * A clone with a later segment has run since it was made. If it was used, has stopped, and never started beside
+     * another, it ran in this one's place. Otherwise either may be a rehearsal, and only the peers can tell which.
      */
     Verdict judge(List<LogSegment> chain) {
         LogSegment newest = chain.getLast();
@@ -87,14 +103,17 @@ final class SyncNote {
                 boolean isLater = note.segment() > newest.number;
                 ranBesideClone |= other.isInUse();
                 hasLaterClone |= isLater;
-                isReplaced |= isLater && !other.isInUse() && !note.ranBesideClone();
+                isReplaced |= isLater && !other.isInUse() && !note.ranBesideClone() && !note.isUnusedClone();
+isUnusedClone |= note.salt() == newest.file.salt();
             }
         }
 
         if (isReplaced) {
+isUnusedClone = false;
             return Verdict.REPLACED;
         }
         Verdict byOwn = judgeBy(own, chain);
+isUnusedClone = own.isBy(writer) ? own.isUnusedClone() && (isUnusedClone || byOwn == Verdict.WHOLE) : isUnusedClone;
         return hasLaterClone && byOwn == Verdict.WHOLE ? Verdict.UNKNOWN : byOwn;
     }
 

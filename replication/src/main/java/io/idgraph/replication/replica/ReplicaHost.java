@@ -1,5 +1,6 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.log.Housekeeping;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
@@ -56,7 +57,12 @@ public final class ReplicaHost implements Replicas {
         });
     }
 
-    /** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
+    /** Until then no proposal counts as such. */
+public void setHousekeeping(Housekeeping known) {
+store.log().setHousekeeping(known);
+}
+
+/** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
     public static CompletableFuture<Void> format(Disk disk) {
         return NodeStore.format(disk, CheckpointFiles::isCheckpoint);
     }
