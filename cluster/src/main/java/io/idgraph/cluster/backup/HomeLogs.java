@@ -1,5 +1,6 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.Failure;
@@ -39,13 +40,21 @@ record HomeLogs(Shards shards) {
         for (TenantReplica tenant : shard.tenants()) {
             HomeReplica home = tenant.ownership().activeOrLeaving();
             if (home != null && tenant.whySetAside() == null) {
-                kept.put(tenant.ref().id(), home.certainPosition());
+                kept.put(tenant.ref().id(), positionBeforeLeap(home));
             }
         }
         return new ByteWriter().list(kept.entrySet(), (one, out) -> out.varint(one.getKey()).varint(one.getValue()));
     }
 
-    private List<LogSurvey.Part> partsOn(Shard shard, long cluster) {
+    private static long positionBeforeLeap(HomeReplica home) {
+long era = Leap.eraOf(home.positionAfter(0));
+while (era > 0 && !home.hasLost(Leap.startOf(era))) {
+era--;
+}
+return home.lastKeptBefore(Leap.startOf(era));
+}
+
+private List<LogSurvey.Part> partsOn(Shard shard, long cluster) {
         ArchiveMarks marks = shard.histories().archived();
         Map<Integer, LogSurvey.Part> parts = new TreeMap<>();
         if (marks.cluster() == cluster) {
