@@ -1,7 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.shard.Command;
-import io.idgraph.control.leader.ControlMachine;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.BackupService;
@@ -44,6 +42,7 @@ import io.idgraph.cluster.recovery.TenantFence;
 import io.idgraph.cluster.replay.Replayer;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.restore.Restores;
+import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.LoadReport;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
@@ -56,11 +55,13 @@ import io.idgraph.cluster.snapshot.SnapshotTaker;
 import io.idgraph.cluster.snapshot.SnapshotUploads;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.identity.Identity;
+import io.idgraph.control.leader.ControlMachine;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.platform.Loop;
@@ -135,10 +136,13 @@ public final class Node {
                 platform,
                 settings.replication(),
                 group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : shards.create(group));
+        if (control.identity().current() >= Levels.SECOND) {
+            replicas.setHousekeeping((group, entry) -> group == ShardEntry.CONTROL_GROUP
+                    ? ControlMachine.isHousekeeping(entry)
+                    : Command.isHousekeeping(entry));
+        }
 
-        replicas.setHousekeeping((group, entry) -> group == ShardEntry.CONTROL_GROUP ? ControlMachine.isHousekeeping(entry) : Command.isHousekeeping(entry));
-
-var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
+        var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
         var archives = new Archives(platform, control.directory().backups());
         control.reportProblems(archives::problems);
         var meter = new ReadMeter(loop);

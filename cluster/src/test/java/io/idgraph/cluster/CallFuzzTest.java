@@ -252,7 +252,7 @@ class CallFuzzTest {
                 900, 1, 1, LogEntry.encode(Policy.DEFAULT, false).reader());
         add(Method.REPORT_FOR_CENSUS, new ByteWriter().varint(tenant.home()));
         add(Method.LIST_POSITIONS_KEPT, new ByteWriter().varint(tenant.home()));
-add(Method.OPEN_SHARD, new ByteWriter().varint(tenant.home()).varint(1).varint(0));
+        add(Method.OPEN_SHARD, new ByteWriter().varint(tenant.home()).varint(1).varint(0));
         add(
                 Method.OBEY_CENSUS,
                 Standing.without(9, 1, 0)

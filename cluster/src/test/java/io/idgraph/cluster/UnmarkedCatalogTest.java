@@ -103,7 +103,8 @@ class UnmarkedCatalogTest extends LossFixture {
         assertAnswer(KEPT, null);
         assertSetAside();
         cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
-        assertThat(idOf(cluster.call("n1", service -> service.tenant("t")), "cookie:later")).isNotNull();
+        assertThat(idOf(cluster.call("n1", service -> service.tenant("t")), "cookie:later"))
+                .isNotNull();
     }
 
     @Test
@@ -164,7 +165,8 @@ class UnmarkedCatalogTest extends LossFixture {
     }
 
     private void assertAnswer(KeyHash key, Failure expected) {
-        assertThat(cluster.failureOf("n1", _ -> cluster.administration("n1").key(key))).isEqualTo(expected);
+        assertThat(cluster.failureOf("n1", _ -> cluster.administration("n1").key(key)))
+                .isEqualTo(expected);
     }
 
     private <T> T await(CompletableFuture<T> call) {

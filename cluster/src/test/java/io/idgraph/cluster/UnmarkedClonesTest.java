@@ -25,7 +25,6 @@ class UnmarkedClonesTest extends LossFixture {
 
         assertThat(idOf(tenant, "cookie:kept")).isNotNull();
         write(tenant, "cookie:since");
-        
     }
 
     @ParameterizedTest

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unmarked clones of every volume run on the same machines, and then the originals start. */
 class ClonedVolumesTest {
@@ -39,7 +39,6 @@ class ClonedVolumesTest {
     }
 
     @Test
-    
     void norDoesOneWhileTheyAreStopped() {
         startAtOtherPaths(false);
 
@@ -51,6 +50,31 @@ class ClonedVolumesTest {
     @Test
     void volumesThatTheClusterHasLeftDoNotServe() {
         assertNoLeaderAfterAMoveAndAReturn();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c"})
+    void norDoTheyIfOneCloneMissedTheWrites(String laggard) {
+        startAtOtherPaths(false);
+        cluster.machine(laggard).kill();
+        cluster.write(3);
+
+        startAtOtherPaths(false);
+
+        assertThat(cluster.leaders(0)).isEmpty();
+    }
+
+    @Test
+    void norIfTheClonesHaveRestartedSince() {
+        startAtOtherPaths(false);
+        cluster.write(3);
+        ABC.forEach(node -> cluster.machine(node).kill());
+        ABC.forEach(cluster::start);
+        cluster.world.runFor(20_000);
+
+        startAtOtherPaths(false);
+
+        assertThat(cluster.leaders(0)).isEmpty();
     }
 
     private void assertNoLeaderAfterAMoveAndAReturn() {

@@ -102,6 +102,7 @@ final class TestCluster {
             ledgers.put(node + id, ledger);
             return ledger;
         });
+        host.setHousekeeping((_, _) -> false);
         hosts.put(node, host);
         host.consult(new Guide() {
             @Override

@@ -111,7 +111,8 @@ public record Register(
         return archive.list(ArchivePaths.registers(cluster))
                 .thenApply(children -> children.stream()
                         .filter(ArchivePaths::isRegister)
-                        .map(child -> HexFormat.fromHexDigitsToLong(child, 0, 16)).toList());
+                        .map(child -> HexFormat.fromHexDigitsToLong(child, 0, 16))
+                        .toList());
     }
 
     /** Nothing reads them once that version is saved. */

@@ -9,8 +9,8 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.Rollback;
-import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -48,7 +48,8 @@ final class ForgottenCatalog {
             isRuledOut = !hasGoneBack;
             return isRuledOut
                     ? completedFuture(null)
-                    : report().thenCompose(_ -> ServiceException.failed(Failure.UNAVAILABLE, "the cluster's disks are older than its archive"));
+                    : report().thenCompose(_ -> ServiceException.failed(
+                            Failure.UNAVAILABLE, "the cluster's disks are older than its archive"));
         });
     }
 
@@ -57,7 +58,9 @@ final class ForgottenCatalog {
         return archive.has(ArchivePaths.next(cluster))
                 .thenCompose(wasLeft -> Register.versions(archive, cluster)
                         .thenCompose(versions -> context.isInUse(cluster).thenApply(isInUse -> {
-                            List<Long> own = versions.stream().filter(context.catalog()::hasHad).toList();
+                            List<Long> own = versions.stream()
+                                    .filter(context.catalog()::hasHad)
+                                    .toList();
                             long lastOwn = own.stream().reduce(0L, Math::max);
                             return isInUse
                                     && lastOwn <= versionAtLoss
@@ -70,7 +73,8 @@ final class ForgottenCatalog {
         return lastWritten(context.catalog().setting(), new HashSet<>())
                 .thenCompose(last -> revokeAsIn(last)
                         .thenCompose(_ -> positionsKept())
-                        .thenApply(kept -> new Rollback(cluster, last, last.cluster() == cluster ? new TreeMap<>() : kept)))
+                        .thenApply(kept ->
+                                new Rollback(cluster, last, last.cluster() == cluster ? new TreeMap<>() : kept)))
                 .thenCompose(rollback -> context.directory().censuses().noteRollback(rollback, context.deadline()));
     }
 
@@ -80,21 +84,30 @@ final class ForgottenCatalog {
         return Futures.attempt(() -> context.archives().open(known.url()).get(ArchivePaths.next(known.cluster())))
                 .thenApply(BackupSetting::read)
                 .exceptionally(Futures.fallingBackTo(() -> BackupSetting.NONE))
-                .thenCompose(next -> next.writes() && !passed.contains(next.cluster()) ? lastWritten(next, passed) : completedFuture(known));
+                .thenCompose(next -> next.writes() && !passed.contains(next.cluster())
+                        ? lastWritten(next, passed)
+                        : completedFuture(known));
     }
 
     /** Never fails, since the census does the same. */
     private CompletableFuture<Void> revokeAsIn(BackupSetting last) {
         return Futures.attempt(() -> Register.fetch(context.archives().open(last.url()), last.cluster()))
-                .thenCompose(register -> context.catalog().revoke(register.map(Register::revoked).orElse(List.of()), context.deadline()))
+                .thenCompose(register ->
+                        context.catalog().revoke(register.map(Register::revoked).orElse(List.of()), context.deadline()))
                 .exceptionally(Futures.fallingBackTo(() -> null));
     }
 
     private CompletableFuture<SortedMap<Integer, Long>> positionsKept() {
         SortedMap<Integer, Long> kept = new TreeMap<>();
-        return Sweep.over(context.directory().shards(), shard -> context.groups()
-                        .toLeader(shard, Method.LIST_POSITIONS_KEPT, new ByteWriter().varint(shard), context.deadline())
-                        .thenAccept(reply -> reply.list(one -> kept.put(one.smallVarint(), one.varint()))))
+        return Sweep.over(
+                        context.directory().shards(),
+                        shard -> context.groups()
+                                .toLeader(
+                                        shard,
+                                        Method.LIST_POSITIONS_KEPT,
+                                        new ByteWriter().varint(shard),
+                                        context.deadline())
+                                .thenAccept(reply -> reply.list(one -> kept.put(one.smallVarint(), one.varint()))))
                 .thenApply(_ -> kept);
     }
 }

@@ -1,9 +1,5 @@
 package io.idgraph.cluster.backup;
 
-import io.idgraph.cluster.state.Leap;
-import io.idgraph.wire.ByteWriter;
-import io.idgraph.rpc.ServiceException;
-import io.idgraph.rpc.Failure;
 import io.idgraph.cluster.backup.BackupMessages.SurveyLogs;
 import io.idgraph.cluster.backup.BackupMessages.SurveyedLogs;
 import io.idgraph.cluster.history.ArchiveMarks;
@@ -12,8 +8,12 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,8 +27,12 @@ record HomeLogs(Shards shards) {
             Shard shard = shards.leader(request.shard());
             long objects = shard.histories().archived().objectsUnder(request.cluster());
             return CompletableFuture.completedFuture(
-                    new SurveyedLogs(objects, partsOn(shard, request.cluster())).encode()); });
-        calls.serve(Method.LIST_POSITIONS_KEPT, (_, in) -> CompletableFuture.completedFuture(positionsKept(shards.leaderEvenIfClosed(in.smallVarint()))));
+                    new SurveyedLogs(objects, partsOn(shard, request.cluster())).encode());
+        });
+        calls.serve(
+                Method.LIST_POSITIONS_KEPT,
+                (_, in) ->
+                        CompletableFuture.completedFuture(positionsKept(shards.leaderEvenIfClosed(in.smallVarint()))));
     }
 
     /** Where each home was before its latest leap. Throws until the shard has compared itself with its archived log. */
@@ -43,18 +47,19 @@ record HomeLogs(Shards shards) {
                 kept.put(tenant.ref().id(), positionBeforeLeap(home));
             }
         }
-        return new ByteWriter().list(kept.entrySet(), (one, out) -> out.varint(one.getKey()).varint(one.getValue()));
+        return new ByteWriter()
+                .list(kept.entrySet(), (one, out) -> out.varint(one.getKey()).varint(one.getValue()));
     }
 
     private static long positionBeforeLeap(HomeReplica home) {
-long era = Leap.eraOf(home.positionAfter(0));
-while (era > 0 && !home.hasLost(Leap.startOf(era))) {
-era--;
-}
-return home.lastKeptBefore(Leap.startOf(era));
-}
+        long era = Leap.eraOf(home.positionAfter(0));
+        while (era > 0 && !home.hasLost(Leap.startOf(era))) {
+            era--;
+        }
+        return home.lastKeptBefore(Leap.startOf(era));
+    }
 
-private List<LogSurvey.Part> partsOn(Shard shard, long cluster) {
+    private List<LogSurvey.Part> partsOn(Shard shard, long cluster) {
         ArchiveMarks marks = shard.histories().archived();
         Map<Integer, LogSurvey.Part> parts = new TreeMap<>();
         if (marks.cluster() == cluster) {

@@ -103,19 +103,24 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
 
     /** {@link StrayMarks} may have taken the mark back just before the change. */
     private CompletableFuture<?> markAgain() {
-        return Waits.until(context.loop(), context.loop().millis() + SECOND_WAIT_MILLIS, markAfterChange().handle((_, thrown) -> {
-            if (thrown != null) {
-                markLater();
-            }
-            return true;
-        }));
+        return Waits.until(
+                context.loop(),
+                context.loop().millis() + SECOND_WAIT_MILLIS,
+                markAfterChange().handle((_, thrown) -> {
+                    if (thrown != null) {
+                        markLater();
+                    }
+                    return true;
+                }));
     }
 
     private void markLater() {
         context.loop().schedule(RETRY_MILLIS, () -> {
             BackupSetting now = context.catalog().setting();
             if (!now.url().equals(old.url()) || now.cluster() != old.cluster()) {
-                Futures.whenDone(markAfterChange(), (_, failure) -> Optional.ofNullable(failure).ifPresent(_ -> markLater()));
+                Futures.whenDone(
+                        markAfterChange(),
+                        (_, failure) -> Optional.ofNullable(failure).ifPresent(_ -> markLater()));
             }
         });
     }
@@ -158,7 +163,8 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
     }
 
     /** A create fails if it finds an earlier mark just as that is taken back. */
-    private CompletableFuture<Void> put(String mark, ByteWriter content) { Archive archive = context.archives().open(old.url());
+    private CompletableFuture<Void> put(String mark, ByteWriter content) {
+        Archive archive = context.archives().open(old.url());
         return archive.create(mark, content)
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND
                         ? archive.create(mark, content)

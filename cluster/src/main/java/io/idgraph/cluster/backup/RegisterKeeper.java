@@ -29,7 +29,7 @@ final class RegisterKeeper {
     private final Archive archive;
     private final long cluster;
     private final StrayMarks strayMarks;
-private final ForgottenCatalog forgotten;
+    private final ForgottenCatalog forgotten;
     private final Set<Long> rivals = new HashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private List<String> copies = List.of();
@@ -54,7 +54,7 @@ private final ForgottenCatalog forgotten;
         archive = destination.archive();
         cluster = destination.cluster();
         strayMarks = new StrayMarks(context, archive, cluster);
-forgotten = new ForgottenCatalog(context, archive, cluster);
+        forgotten = new ForgottenCatalog(context, archive, cluster);
     }
 
     /** Whether the archive has a register, as it must before any snapshot. */
@@ -128,8 +128,10 @@ forgotten = new ForgottenCatalog(context, archive, cluster);
                 + register.keys().size()
                 + register.revoked().size();
         isBusy = true;
-        CompletableFuture<List<String>> saving =
-                forgotten.ruleOut().thenCompose(_ -> register.save(archive, cluster, version, context.loop().random()));
+        CompletableFuture<List<String>> saving = forgotten
+                .ruleOut()
+                .thenCompose(_ ->
+                        register.save(archive, cluster, version, context.loop().random()));
         Futures.whenDone(saving, (saved, failure) -> {
             isBusy = false;
             long now = context.loop().millis();

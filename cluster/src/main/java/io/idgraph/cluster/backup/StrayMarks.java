@@ -39,7 +39,8 @@ final class StrayMarks {
     /** Whoever took itself for this running cluster's heir was a drill. */
     private CompletableFuture<Void> denySuccession(List<String> names) {
         List<String> marks = names.stream()
-                .filter(name -> name.startsWith(ArchivePaths.succeeded(cluster)) || name.equals(ArchivePaths.next(cluster)))
+                .filter(name ->
+                        name.startsWith(ArchivePaths.succeeded(cluster)) || name.equals(ArchivePaths.next(cluster)))
                 .toList();
         return Sweep.over(
                 marks,

@@ -1,7 +1,6 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.ArchiveMarks;
-import java.util.Set;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.TenantRef;
@@ -10,6 +9,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One order for one tenant. An entry of a shard's log is {@link #FORMAT_VERSION} and a row of these.
@@ -39,7 +39,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
 
     private static final byte[] NO_REQUESTS = {};
     private static final Kind[] KINDS = Kind.values();
-private static final Set<Kind> HOUSEKEEPING = Set.of(Kind.WRITE_SET, Kind.FORGET_EPOCHS, Kind.SKIP_EPOCHS, Kind.DIGEST, Kind.COUNT_LOOKUPS);
+    private static final Set<Kind> HOUSEKEEPING =
+            Set.of(Kind.WRITE_SET, Kind.FORGET_EPOCHS, Kind.SKIP_EPOCHS, Kind.DIGEST, Kind.COUNT_LOOKUPS);
 
     /** Takes the rest of the reader, without copying. */
     public static Command of(Kind kind, TenantRef tenant, ByteReader body) {
@@ -70,20 +71,21 @@ private static final Set<Kind> HOUSEKEEPING = Set.of(Kind.WRITE_SET, Kind.FORGET
     }
 
     /** Whether the entry has only what a start and lookups bring about. A write set follows from an entry of its home. */
-public static boolean isHousekeeping(byte[] entry) {
-var in = new ByteReader(entry);
-boolean isSoFar = in.u8() == FORMAT_VERSION;
-while (isSoFar && in.hasMore()) {
-if (in.skipIf(ARCHIVED)) {
-ArchiveMarks.Update.read(in);
-} else {
-isSoFar = Byte.toUnsignedInt(entry[in.position()]) < KINDS.length && HOUSEKEEPING.contains(read(in).kind());
-}
-}
-return isSoFar;
-}
+    public static boolean isHousekeeping(byte[] entry) {
+        var in = new ByteReader(entry);
+        boolean isSoFar = in.u8() == FORMAT_VERSION;
+        while (isSoFar && in.hasMore()) {
+            if (in.skipIf(ARCHIVED)) {
+                ArchiveMarks.Update.read(in);
+            } else {
+                isSoFar = Byte.toUnsignedInt(entry[in.position()]) < KINDS.length
+                        && HOUSEKEEPING.contains(read(in).kind());
+            }
+        }
+        return isSoFar;
+    }
 
-public Command carrying(List<RequestPart> parts) {
+    public Command carrying(List<RequestPart> parts) {
         byte[] requests = new ByteWriter().list(parts, RequestPart::writeTo).toBytes();
         return new Command(kind, tenant, requests, array, offset, length);
     }

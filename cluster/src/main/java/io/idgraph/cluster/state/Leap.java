@@ -89,11 +89,11 @@ public record Leap(long seconds, boolean isLegacy) {
     }
 
     /** A leap into the era passes over this position. */
-public static long startOf(long era) {
-return era * POSITIONS_PER_SECOND;
-}
+    public static long startOf(long era) {
+        return era * POSITIONS_PER_SECOND;
+    }
 
-/** The leap that left this gap in a log, or null if none can have. */
+    /** The leap that left this gap in a log, or null if none can have. */
     static @Nullable Leap between(long from, long to) {
         return Stream.of(new Leap(eraOf(to), true), new Leap(0, true), new Leap(eraOf(to)))
                 .filter(leap -> leap.pastPosition(from) == to)

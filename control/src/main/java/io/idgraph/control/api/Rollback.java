@@ -22,6 +22,8 @@ public record Rollback(long folder, BackupSetting lastWritten, SortedMap<Integer
 
     public void writeTo(ByteWriter out) {
         out.i64(folder).add(lastWritten::writeTo);
-        out.list(positionsKept.entrySet(), (kept, item) -> item.varint(kept.getKey()).varint(kept.getValue()));
+        out.list(
+                positionsKept.entrySet(),
+                (kept, item) -> item.varint(kept.getKey()).varint(kept.getValue()));
     }
 }

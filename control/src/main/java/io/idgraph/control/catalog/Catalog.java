@@ -384,7 +384,7 @@ public final class Catalog {
             case Change.ClusterRestored restore -> new LossChanges(this).restored(restore);
             case Change.ForkFound(int id, var verdict) -> losses.noteFork(id, verdict);
             case Change.RollbackFound(var rollback) -> new LossChanges(this).rolledBack(rollback);
-case Change.EraClaimed(long era) -> losses.eras().noteClaim(era);
+            case Change.EraClaimed(long era) -> losses.eras().noteClaim(era);
             case Change.CensusAsked(int shard) -> losses.askForCensus(shard);
             case Change.CensusEnded(var result) -> new LossChanges(this).endCensus(result);
             case Change.KeysResumed _ -> losses.resumeKeys();

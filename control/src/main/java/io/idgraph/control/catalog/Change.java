@@ -1,6 +1,5 @@
 package io.idgraph.control.catalog;
 
-import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Deletion;
@@ -8,6 +7,7 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -225,7 +225,7 @@ public sealed interface Change {
             case 60 -> new BackupSet(BackupSetting.read(in), BackupSetting.read(in));
             case 67 -> new ForkFound(in.smallVarint(), Verdict.read(in));
             case 68 -> new RollbackFound(Rollback.read(in));
-case 66 -> new EraClaimed(in.varint());
+            case 66 -> new EraClaimed(in.varint());
             case 61 -> new BackupSetWithCensus(BackupSetting.read(in), BackupSetting.read(in));
             case 85 -> new Dated(Math.toIntExact(in.zigzag()), in.zigzag(), read(in));
             case 70 -> new Marked(in.i64());
@@ -316,7 +316,7 @@ case 66 -> new EraClaimed(in.varint());
             case ForkFound(int tenant, var verdict) ->
                 verdict.writeTo(out.u8(67).varint(tenant));
             case RollbackFound(var rollback) -> rollback.writeTo(out.u8(68));
-case EraClaimed(long era) -> out.u8(66).varint(era);
+            case EraClaimed(long era) -> out.u8(66).varint(era);
             case BackupSetWithCensus(var before, var setting) ->
                 out.u8(61).add(before::writeTo).add(setting::writeTo);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));

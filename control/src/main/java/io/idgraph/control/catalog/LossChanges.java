@@ -1,9 +1,9 @@
 package io.idgraph.control.catalog;
 
-import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Levels;
+import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.TenantEntry;
 import java.util.List;
 import java.util.Objects;

@@ -151,7 +151,7 @@ public final class LossRecords {
         keysSuspended |= awaitsRevocations && !result.hasAppliedRevocations();
         awaitsRevocations = false;
         versionAtLoss = census.coversAll() ? 0 : versionAtLoss;
- lastEnded = census.number();
+        lastEnded = census.number();
         return true;
     }
 

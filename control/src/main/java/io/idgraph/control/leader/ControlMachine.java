@@ -58,17 +58,21 @@ public final class ControlMachine implements StateMachine {
     }
 
     /** Whether the entry has only what a start alone brings about. */
-public static boolean isHousekeeping(byte[] entry) {
-return changesIn(entry).stream().allMatch(change -> change instanceof Change.Leapt || change instanceof Change.NodeJoined || change instanceof Change.ReplicasSeen || change instanceof Change.HomeSeen);
-}
+    public static boolean isHousekeeping(byte[] entry) {
+        return changesIn(entry).stream()
+                .allMatch(change -> change instanceof Change.Leapt
+                        || change instanceof Change.NodeJoined
+                        || change instanceof Change.ReplicasSeen
+                        || change instanceof Change.HomeSeen);
+    }
 
-private static List<Change> changesIn(byte[] entry) {
-var in = new ByteReader(entry);
-in.requireVersion("an entry of the control log", ENTRY_FORMAT_VERSION);
-return in.list(Change::read);
-}
+    private static List<Change> changesIn(byte[] entry) {
+        var in = new ByteReader(entry);
+        in.requireVersion("an entry of the control log", ENTRY_FORMAT_VERSION);
+        return in.list(Change::read);
+    }
 
-static byte[] entryOf(List<Change> changes) {
+    static byte[] entryOf(List<Change> changes) {
         return new ByteWriter()
                 .u8(ENTRY_FORMAT_VERSION)
                 .list(changes, Change::writeTo)

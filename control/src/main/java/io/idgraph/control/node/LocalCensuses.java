@@ -1,12 +1,12 @@
 package io.idgraph.control.node;
 
-import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.Quota;
+import io.idgraph.control.api.Rollback;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.control.catalog.ApiKeys;

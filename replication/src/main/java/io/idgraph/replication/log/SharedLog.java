@@ -50,7 +50,7 @@ public final class SharedLog {
     private final List<Consumer<ByteWriter>> riders = new ArrayList<>();
 
     private Housekeeping housekeeping = (_, _) -> false;
-private Batch gathering = new Batch();
+    private Batch gathering = new Batch();
     private @Nullable Batch syncing;
     private @Nullable ByteWriter spareFrame;
     private @Nullable LogSegment draft;
@@ -81,10 +81,11 @@ private Batch gathering = new Batch();
     }
 
     public void setHousekeeping(Housekeeping known) {
-housekeeping = known;
-}
+        housekeeping = known;
+        note.watchUse();
+    }
 
-/** Continues after recovered segments. They are never written to again. */
+    /** Continues after recovered segments. They are never written to again. */
     void resume(List<LogSegment> recovered, long firstFreeNumber) {
         segments.addAll(recovered);
         nextNumber = firstFreeNumber;
@@ -159,9 +160,9 @@ housekeeping = known;
     }
 
     void append(RecordKind kind, int group, StoredEntry entry) {
-if (note.isUnusedClone() && !housekeeping.covers(group, entry.cached())) {
-note.noteUse();
-}
+        if (note.isUnusedClone() && !housekeeping.covers(group, entry.cached())) {
+            note.noteUse();
+        }
         ByteWriter out = record().constant(kind).i32(group).varint(entry.index());
         entry.cached().write(out);
         entry.offset = (long) out.size() - entry.length();

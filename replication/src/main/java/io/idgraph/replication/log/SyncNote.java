@@ -3,7 +3,9 @@ package io.idgraph.replication.log;
 import io.idgraph.platform.Disk;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * How far the log is synced, noted in the machine's memory before anything is acknowledged. No restore of the disk
@@ -23,12 +25,17 @@ final class SyncNote {
         static Content of(byte[] note) {
             var in = new ByteReader(note);
             long identity = in.i64();
-int segment = in.i32();
-return new Content(identity, segment & ~UNUSED_CLONE, in.i32(), in.i64(), in.i64(), (segment & UNUSED_CLONE) != 0);
+            int segment = in.i32();
+            return new Content(
+                    identity, segment & ~UNUSED_CLONE, in.i32(), in.i64(), in.i64(), (segment & UNUSED_CLONE) != 0);
         }
 
         boolean isBy(int node) {
             return writer != 0 && (writer | 1) == node;
+        }
+
+        boolean endsWith(LogSegment newest) {
+            return salt == newest.file.salt() && length == newest.length;
         }
 
         boolean ranBesideClone() {
@@ -36,23 +43,24 @@ return new Content(identity, segment & ~UNUSED_CLONE, in.i32(), in.i64(), in.i64
         }
     }
 
-    /** A bit of the segment's number. */
-private static final int UNUSED_CLONE = 1 << 31;
+    /** A bit of the segment's number. Since level 2. */
+    private static final int UNUSED_CLONE = 1 << 31;
 
-private final Disk disk;
+    private final Disk disk;
 
     /** Never zero, which is what releases up to 0.3.0 left in its place. */
     private final int writer;
 
     private boolean isWithheld;
+    private boolean isUseWatched;
 
     /** Whether this directory has started while a clone ran. The note says so by clearing the writer's lowest bit. */
     private boolean ranBesideClone;
 
     /** Whether this directory is a clone of one on this machine, and has logged nothing since that a client could miss. */
-private boolean isUnusedClone;
+    private boolean isUnusedClone;
 
-SyncNote(Disk disk, String node) {
+    SyncNote(Disk disk, String node) {
         this.disk = disk;
         this.writer = node.hashCode() << 1 | 1;
     }
@@ -66,15 +74,20 @@ SyncNote(Disk disk, String node) {
         isWithheld = withholds;
     }
 
+    /** Must come before the verdict. Without it every clone counts as used. */
+    void watchUse() {
+        isUseWatched = true;
+    }
+
     boolean isUnusedClone() {
-return isUnusedClone;
-}
+        return isUnusedClone;
+    }
 
-void noteUse() {
-isUnusedClone = false;
-}
+    void noteUse() {
+        isUnusedClone = false;
+    }
 
-void write(LogSegment newest) {
+    void write(LogSegment newest) {
         if (isWithheld) {
             return;
         }
@@ -97,6 +110,7 @@ void write(LogSegment newest) {
         ranBesideClone = own.identity() == newest.link.identity() && own.ranBesideClone();
         boolean hasLaterClone = false;
         boolean isReplaced = false;
+        Set<Long> usedSalts = new HashSet<>();
         for (Disk.OtherNote other : disk.otherNotes()) {
             Content note = Content.of(other.bytes());
             if (note.identity() == newest.link.identity() && note.isBy(writer)) {
@@ -104,16 +118,21 @@ void write(LogSegment newest) {
                 ranBesideClone |= other.isInUse();
                 hasLaterClone |= isLater;
                 isReplaced |= isLater && !other.isInUse() && !note.ranBesideClone() && !note.isUnusedClone();
-isUnusedClone |= note.salt() == newest.file.salt();
+                if (!note.isUnusedClone()) {
+                    usedSalts.add(note.salt());
+                }
             }
         }
 
         if (isReplaced) {
-isUnusedClone = false;
             return Verdict.REPLACED;
         }
+        // Beside a third directory this may be a used clone at a new path. A frame that the note missed may be a
+        // client's.
+        boolean isFreshClone = usedSalts.equals(Set.of(newest.file.salt()));
+        isUnusedClone = isUseWatched
+                && (own.isBy(writer) ? own.isUnusedClone() && (isFreshClone || own.endsWith(newest)) : isFreshClone);
         Verdict byOwn = judgeBy(own, chain);
-isUnusedClone = own.isBy(writer) ? own.isUnusedClone() && (isUnusedClone || byOwn == Verdict.WHOLE) : isUnusedClone;
         return hasLaterClone && byOwn == Verdict.WHOLE ? Verdict.UNKNOWN : byOwn;
     }
 

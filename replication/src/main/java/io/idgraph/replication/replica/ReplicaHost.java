@@ -1,6 +1,5 @@
 package io.idgraph.replication.replica;
 
-import io.idgraph.replication.log.Housekeeping;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
@@ -16,6 +15,7 @@ import io.idgraph.replication.Stall;
 import io.idgraph.replication.checkpoint.CheckpointFiles;
 import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.FileCheck;
+import io.idgraph.replication.log.Housekeeping;
 import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.log.Scrub;
 import io.idgraph.replication.model.Envelope;
@@ -57,12 +57,12 @@ public final class ReplicaHost implements Replicas {
         });
     }
 
-    /** Until then no proposal counts as such. */
-public void setHousekeeping(Housekeeping known) {
-store.log().setHousekeeping(known);
-}
+    /** Must come before the start. Without it any clone that has run in a directory's place makes that old. */
+    public void setHousekeeping(Housekeeping known) {
+        store.log().setHousekeeping(known);
+    }
 
-/** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
+    /** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
     public static CompletableFuture<Void> format(Disk disk) {
         return NodeStore.format(disk, CheckpointFiles::isCheckpoint);
     }
