@@ -2,12 +2,15 @@ package io.idgraph.cluster.request;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,10 @@ public final class RequestLedger<R> {
 
     private static final int LIVES_PER_NODE = 4;
     private static final int LIVES_MAX = 4_096;
+
+    /** Far longer than a call lasts, or gateways differ about the time. */
+    private static final long NUMBERS_KEPT = RequestId.firstNumberAt(60_000);
+
     private static final int RECEIPTS_PER_LIFE_MAX = 16_384;
 
     private final RecentResults recent;
@@ -62,7 +69,7 @@ public final class RequestLedger<R> {
         Life life = lives.get(id.life());
         if (life == null) {
             life = new Life(id.node());
-            makeRoomFor(id.node());
+            makeRoomFor(id);
         }
         lives.putLast(id.life(), life);
         life.add(id, saved, recent.keep(result, writeResult));
@@ -118,14 +125,21 @@ public final class RequestLedger<R> {
     }
 
     /** A message from a node's last few lives may still be on its way, so a restart does not erase them at once. */
-    private void makeRoomFor(int node) {
-        List<Life> earlier =
-                lives.values().stream().filter(life -> life.node == node).toList();
+    private void makeRoomFor(RequestId newcomer) {
+        List<Life> earlier = lives.values().stream().filter(life -> life.node == newcomer.node()).toList();
         if (earlier.size() >= LIVES_PER_NODE) {
-            lives.values().remove(earlier.getFirst());
+            forgetOldest(earlier, earlier.size() - LIVES_PER_NODE + 1, newcomer);
         } else if (lives.size() >= LIVES_MAX) {
-            lives.pollFirstEntry();
+            forgetOldest(lives.values(), lives.size() - LIVES_MAX + 1, newcomer);
         }
+    }
+
+    private void forgetOldest(Collection<Life> among, int surplus, RequestId newcomer) {
+        Set<Life> ended = among.stream()
+                .filter(life -> !life.mayStillCallBeside(newcomer))
+                .limit(surplus)
+                .collect(Collectors.toSet());
+        lives.values().removeIf(ended::contains);
     }
 
     /** The requests of one gateway between its start and its end. */
@@ -136,6 +150,13 @@ public final class RequestLedger<R> {
 
         Life(int node) {
             this.node = node;
+        }
+
+        /** A date far ahead is that of a wrong clock, and must not keep a life for ever. */
+        boolean mayStillCallBeside(RequestId other) {
+            long last = receipts.size() == 0 ? oldestOpen : receipts.number(receipts.size() - 1);
+            return RequestId.isDated(last)
+                    && (!RequestId.isDated(other.number()) || Math.abs(other.number() - last) < NUMBERS_KEPT);
         }
 
         void add(RequestId id, int saved, long resultKey) {

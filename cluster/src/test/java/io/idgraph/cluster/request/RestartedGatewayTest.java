@@ -2,23 +2,28 @@ package io.idgraph.cluster.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.platform.Loop;
 import io.idgraph.simulated.Machine;
+
 import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartedGatewayTest {
     private final World world = new World(1);
     private final Machine machine = world.addMachine("gateway");
     private final Receipts receipts = new Receipts(new RecentResults());
+    private boolean isDated = true;
 
     @ParameterizedTest
     @ValueSource(ints = {700, 1_000, 1_500})
     void aReceiptOutlastsItsCallWhileItsNodeKeepsRestarting(int millisPerStart) {
+        isDated = false;
         assertReceiptOutlastsStartsEvery(millisPerStart);
     }
 
@@ -33,17 +38,11 @@ class RestartedGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "lives are forgotten by their number, and not their age",
-            withExceptions = AssertionError.class)
     void andWhileItStartsFourTimesInTwoSeconds() {
         assertReceiptOutlastsStartsEvery(100);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "lives are forgotten by their number, and not their age",
-            withExceptions = AssertionError.class)
     void andWhileThousandsOfOtherLoopsWrite() {
         RequestId first = startAndWrite();
 
@@ -54,8 +53,22 @@ class RestartedGatewayTest {
         assertThat(receipts.savedEvents(first)).isOne();
     }
 
+    @Test
+    void aCrowdOfLivesIsForgottenOnceTheirCallsHaveEnded() {
+        List<RequestId> crowd = Stream.generate(this::startAndWrite).limit(50).toList();
+        var restored = new Receipts(new RecentResults());
+        restored.restore(new ByteWriter().add(receipts::writeTo).reader());
+
+        world.runFor(80_000);
+        restored.file(List.of(new RequestPart(startAndWrite(), 0, 1)), List.of());
+
+        assertThat(List.of(receipts, restored))
+                .allSatisfy(replica -> assertThat(crowd).filteredOn(id -> replica.savedEvents(id) > 0).isEqualTo(crowd.subList(47, 50)));
+    }
+
     private RequestId startAndWrite() {
-        RequestId id = new RequestIds(machine.start().loop(), machine.name())
+        Loop loop = machine.start().loop();
+        RequestId id = new RequestIds(loop, machine.name(), () -> isDated ? loop.wallMillis() : 0)
                 .open(CompletableFuture::completedFuture)
                 .join();
         receipts.file(List.of(new RequestPart(id, 0, 1)), List.of());
