@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored tenant lacks what its source removed later, and differs from it in nothing else. */
 class LaterRemovalsTest {
@@ -134,9 +133,6 @@ class LaterRemovalsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a sweep that raises no horizon leaves no trace in the removals",
-            withExceptions = AssertionError.class)
     void whatExpiredBelowAWithdrawnHorizonInALostLogStaysAway() {
         TenantEntry shop = shopWithOldCookies(1, PEOPLE);
         callOffSweep(shop, 300);

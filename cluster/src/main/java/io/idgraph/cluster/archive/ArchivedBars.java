@@ -169,7 +169,9 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
                     return Archive.flawIn(pages).thenCompose(flaw -> {
                         flaw.ifPresent(why -> chain.unreadable().put(name, why));
                         return Sweep.over(
-                                flaw.isEmpty() ? pages.join() : List.of(), 1, page -> taker.apply(Bars.read(page)));
+                                flaw.isEmpty() ? pages.join() : List.of(),
+                                1,
+                                page -> taker.apply(Bars.read(page).withExpiryFrom(page)));
                     });
                 })
                 // A running cluster may have joined some since the listing.
@@ -184,7 +186,7 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
     }
 
     public static void writePage(Bars bars, ByteWriter pages) {
-        pages.nested(new ByteWriter().add(bars::writeTo).reader());
+        pages.nested(new ByteWriter().add(bars::writeTo).add(bars::writeExpiry).reader());
     }
 
     private static List<ByteReader> pagesIn(ByteReader in) {

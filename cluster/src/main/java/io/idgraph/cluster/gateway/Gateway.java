@@ -106,7 +106,8 @@ public final class Gateway {
         this.groups = groups;
         this.directory = directory;
         router = new HomeRouter(loop, groups, directory);
-        var requestIds = new RequestIds(loop, calls.localNode(), () -> directory.level() >= Levels.SECOND ? directory.roughMillis() : 0);
+        var requestIds = new RequestIds(
+                loop, calls.localNode(), () -> directory.level() >= Levels.SECOND ? directory.roughMillis() : 0);
         descriptions = new Descriptions(loop, router);
         descriptions.watchForUpgrades(directory::level);
         events = new EventSender(router, descriptions, groups, requestIds);

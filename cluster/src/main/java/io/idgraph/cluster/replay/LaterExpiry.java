@@ -6,6 +6,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.sweep.SweepSearch;
 import java.util.List;
@@ -23,12 +24,17 @@ final class LaterExpiry {
     private final LaterBars later;
     private Horizons logged;
     private Horizons ofPolicy;
+    private long policyKnownAt;
+
+    /** By the removals' policy, if that is later than the log's last. */
+    private Horizons pastLog = Horizons.NONE;
 
     /** Takes the stand-in's own horizons and policy. */
     LaterExpiry(Horizons horizons, Policy policy, LaterBars later) {
         this.later = later;
         nowMillis = later.nowMillis();
         logged = horizons;
+        policyKnownAt = later.after();
         ofPolicy = SweepSearch.horizonsAt(policy, nowMillis);
     }
 
@@ -36,9 +42,21 @@ final class LaterExpiry {
         for (LogEntry entry : entries) {
             if (entry instanceof LogEntry.OfPolicy change) {
                 ofPolicy = SweepSearch.horizonsAt(change.policy(), nowMillis);
+                policyKnownAt = change.position();
             }
         }
         expiriesAmong(entries).forEach(expiry -> logged = logged.raised(typeOf(expiry), expiry.ts()));
+    }
+
+    /** Must come after the log. A witness knows better. */
+    void follow(Bars removals) {
+        Bars.Expiry expiry = removals.expiry();
+        if (expiry != null
+                && expiry.position() >= policyKnownAt
+                && later.witnesses().isEmpty()) {
+            policyKnownAt = expiry.position();
+            pastLog = SweepSearch.horizonsAt(expiry.daysByType(), nowMillis);
+        }
     }
 
     boolean isAnyWithdrawn() {
@@ -61,7 +79,8 @@ final class LaterExpiry {
         for (Map.Entry<String, Long> horizon : ofRemovals.byType().entrySet()) {
             String type = horizon.getKey();
             long ts = horizon.getValue();
-            wanted = wanted.raised(type, ts > of(reached, type) ? ts : Math.min(ts, standing(type)));
+            wanted = wanted.raised(
+                    type, ts > of(reached, type) ? ts : Math.min(ts, Math.max(standing(type), of(pastLog, type))));
         }
         return wanted;
     }

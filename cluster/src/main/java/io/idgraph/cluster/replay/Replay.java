@@ -95,7 +95,7 @@ public record Replay(Loop loop, GroupCalls groups) {
 
     private CompletableFuture<Void> removeBeyond(
             Horizons swept, TenantEntry standIn, LaterBars later, LaterExpiry expiry) {
-        return bar(standIn, later, swept.isEmpty()).thenCompose(highest -> {
+        return bar(standIn, later, expiry, swept.isEmpty()).thenCompose(highest -> {
             Horizons wanted = swept.raisedTo(expiry.toSweep(highest));
             return wanted.equals(swept)
                     ? CompletableFuture.completedFuture(null)
@@ -139,7 +139,8 @@ public record Replay(Loop loop, GroupCalls groups) {
     }
 
     /** Gives the highest horizons among the removals. */
-    private CompletableFuture<Horizons> bar(TenantEntry standIn, LaterBars later, boolean isFirstTime) {
+    private CompletableFuture<Horizons> bar(
+            TenantEntry standIn, LaterBars later, LaterExpiry expiry, boolean isFirstTime) {
         Horizons[] highest = {Horizons.NONE};
         return Sweep.over(
                         later.sources(),
@@ -148,6 +149,7 @@ public record Replay(Loop loop, GroupCalls groups) {
                                         isFirstTime ? source.events() : List.of(), 1, events -> append(standIn, events))
                                 .thenCompose(_ -> source.forEach(later.after(), bars -> {
                                     highest[0] = highest[0].raisedTo(bars.horizons());
+                                    expiry.follow(bars);
                                     return bars.floors().isEmpty()
                                             ? CompletableFuture.completedFuture(null)
                                             : call(

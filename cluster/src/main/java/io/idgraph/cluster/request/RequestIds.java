@@ -24,7 +24,8 @@ public final class RequestIds {
     /** @param dateMillis the cluster's time, or 0 at the first level, whose replicas may not heed it */
     public RequestIds(Loop loop, String nodeId, LongSupplier dateMillis) {
         this.dateMillis = dateMillis;
-        // A home forgets an undated life after four more of its series. Those take longer than any call of that life can last.
+        // A home forgets an undated life after four more of its series. Those take longer than any call of that life
+        // can last.
         node = nodeId.hashCode() + (Math.floorMod(loop.wallMillis() / SERIES_MILLIS, SERIES) << (Integer.SIZE - 2));
         life = loop.random().nextLong();
     }

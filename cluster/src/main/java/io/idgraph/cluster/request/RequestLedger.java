@@ -126,7 +126,9 @@ public final class RequestLedger<R> {
 
     /** A message from a node's last few lives may still be on its way, so a restart does not erase them at once. */
     private void makeRoomFor(RequestId newcomer) {
-        List<Life> earlier = lives.values().stream().filter(life -> life.node == newcomer.node()).toList();
+        List<Life> earlier = lives.values().stream()
+                .filter(life -> life.node == newcomer.node())
+                .toList();
         if (earlier.size() >= LIVES_PER_NODE) {
             forgetOldest(earlier, earlier.size() - LIVES_PER_NODE + 1, newcomer);
         } else if (lives.size() >= LIVES_MAX) {

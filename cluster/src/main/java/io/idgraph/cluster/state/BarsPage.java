@@ -31,7 +31,7 @@ public record BarsPage(Bars bars, long nextKey) {
         long nextKey = fromKey < 0 || fromKey >= Keys.END
                 ? Keys.END
                 : home.erasures().walkChanged(after, fromKey, FLOORS_SEEN_MAX, floors::add);
-        return new BarsPage(new Bars(home.horizons(), floors), nextKey);
+        return new BarsPage(new Bars(home.horizons(), floors, Bars.Expiry.of(home)), nextKey);
     }
 
     /** The body of the call that asks for a page. */
@@ -50,7 +50,13 @@ public record BarsPage(Bars bars, long nextKey) {
             GroupCalls groups, Address home, long after, long fromKey, long deadline) {
         return groups.toLeader(
                         home.shard(), Method.LIST_FLOORS, new ListFloors(home, after, fromKey).encode(), deadline)
-                .thenApply(in -> new BarsPage(Bars.read(in), in.varint()));
+                .thenApply(BarsPage::read);
+    }
+
+    private static BarsPage read(ByteReader in) {
+        Bars bars = Bars.read(in);
+        long nextKey = in.varint();
+        return new BarsPage(bars.withExpiryFrom(in), nextKey);
     }
 
     /** Hands over the pages from a key on, one at a time. */
@@ -74,6 +80,6 @@ public record BarsPage(Bars bars, long nextKey) {
     }
 
     public void writeTo(ByteWriter out) {
-        out.add(bars::writeTo).varint(nextKey);
+        out.add(bars::writeTo).varint(nextKey).add(bars::writeExpiry);
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Loop;
 import io.idgraph.simulated.Machine;
-
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -63,7 +62,9 @@ class RestartedGatewayTest {
         restored.file(List.of(new RequestPart(startAndWrite(), 0, 1)), List.of());
 
         assertThat(List.of(receipts, restored))
-                .allSatisfy(replica -> assertThat(crowd).filteredOn(id -> replica.savedEvents(id) > 0).isEqualTo(crowd.subList(47, 50)));
+                .allSatisfy(replica -> assertThat(crowd)
+                        .filteredOn(id -> replica.savedEvents(id) > 0)
+                        .isEqualTo(crowd.subList(47, 50)));
     }
 
     private RequestId startAndWrite() {

@@ -5,23 +5,44 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Horizons and floors, which keep out what a tenant has removed. No way of going back may lose them. */
-public record Bars(Horizons horizons, List<Floor> floors) {
+/**
+ * Horizons and floors, which keep out what a tenant has removed. No way of going back may lose them.
+ *
+ * @param expiry null before the fifth edition
+ */
+public record Bars(
+        Horizons horizons, List<Floor> floors, @Nullable Expiry expiry) {
     /** In place of a position that is kept, for floors of a history that has gone on beside the tenant's. */
     public static final long OTHER_HISTORY = Long.MAX_VALUE;
 
     private static final String ID_START = "auto-restore-";
     private static final String DATED_ID_START = ID_START + "suppression-";
     private static final Pattern ID_WITH_GAP = Pattern.compile(ID_START + "[0-9]+-gap-([0-9]{1,18})-([0-9]{1,18})");
+
+    /** The policy's days at a position. A sweep below an earlier horizon leaves no other trace outside the log. */
+    public record Expiry(long position, Map<String, Integer> daysByType) {
+        public static @Nullable Expiry of(Home home) {
+            return home.edition().isAtLeast(Edition.FIFTH) && !home.horizons().isEmpty()
+                    ? new Expiry(home.position(), home.policy().expireAfterDays())
+                    : null;
+        }
+    }
+
+    public Bars(Horizons horizons, List<Floor> floors) {
+        this(horizons, floors, null);
+    }
 
     /** Whether a restore's erasure with this ID has its suppression's time. The others have their floors'. */
     public static boolean datesASuppression(String id) {
@@ -42,6 +63,26 @@ public record Bars(Horizons horizons, List<Floor> floors) {
 
     public void writeTo(ByteWriter out) {
         out.add(horizons::writeTo).list(floors, Floor::writeTo);
+    }
+
+    /** Takes the rest of the reader. */
+    public Bars withExpiryFrom(ByteReader in) {
+        if (!in.hasMore()) {
+            return this;
+        }
+        var found = new Expiry(in.varint(), new TreeMap<>());
+        in.list(item -> found.daysByType().put(item.string(), item.smallVarint()));
+        return new Bars(horizons, floors, found);
+    }
+
+    /** Nothing may follow. */
+    public void writeExpiry(ByteWriter out) {
+        if (expiry != null) {
+            out.varint(expiry.position())
+                    .list(
+                            expiry.daysByType().entrySet(),
+                            (days, item) -> item.string(days.getKey()).varint(days.getValue()));
+        }
     }
 
     /**

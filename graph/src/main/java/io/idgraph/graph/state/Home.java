@@ -253,6 +253,11 @@ public final class Home implements AutoCloseable {
     public void replacePolicy(Policy next) {
         counters.position++;
         eventTimes.follow(policy, next);
+        if (!horizons.isEmpty()
+                && next.edition().isAtLeast(Edition.FIFTH)
+                && !next.expireAfterDays().equals(policy.expireAfterDays())) {
+            counters.noteBar(Marks.NONE, position());
+        }
         setPolicy(next);
         if (edition().isAtLeast(Edition.FOURTH)) {
             repairs.takeOverFormer();

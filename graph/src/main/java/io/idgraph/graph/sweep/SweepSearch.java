@@ -56,8 +56,12 @@ public final class SweepSearch {
     }
 
     public static Horizons horizonsAt(Policy policy, long nowMillis) {
+        return horizonsAt(policy.expireAfterDays(), nowMillis);
+    }
+
+    public static Horizons horizonsAt(Map<String, Integer> daysByType, long nowMillis) {
         Horizons raised = Horizons.NONE;
-        for (Map.Entry<String, Integer> days : policy.expireAfterDays().entrySet()) {
+        for (Map.Entry<String, Integer> days : daysByType.entrySet()) {
             raised = raised.raised(days.getKey(), nowMillis - TimeUnit.DAYS.toMillis(days.getValue()));
         }
         return raised;
