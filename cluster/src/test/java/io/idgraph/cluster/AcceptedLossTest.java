@@ -320,7 +320,6 @@ class AcceptedLossTest extends LossFixture {
                 .orElseThrow()
                 .id();
         cluster.moveHome(tenant, successor, List.of(successor));
-        cluster.world.runFor(5_000);
         assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
                 .containsExactly(successor);
         write(tenant, "cookie:after");

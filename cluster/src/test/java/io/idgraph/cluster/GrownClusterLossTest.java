@@ -8,11 +8,11 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.replication.Stall;
 import io.idgraph.simulated.Drive;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,9 +86,6 @@ class GrownClusterLossTest extends GrownClusterFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its home still keeps that shard's last write set",
-            withExceptions = CompletionException.class)
     void norDoesOneThatHasOnlyJustLeftIt() {
         int successor = grow();
         List<Drive.Image> backups = backUpFoundersWithHome();
@@ -106,6 +103,14 @@ class GrownClusterLossTest extends GrownClusterFixture {
         cluster.world.runFor(40_000);
 
         assertThat(idOf(tenant, "cookie:after")).isNotNull();
+        List<String> ids = writeMany("since");
+        cluster.write("n3", tenant, TestCluster.operator(Op.ERASE, "e", 5, "cookie:kept"));
+        cluster.moveHome(tenant, tenant.home(), List.of(tenant.home()));
+        cluster.world.runFor(20_000);
+        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
+                .containsExactly(tenant.home());
+        assertThat(idsOfMany("since")).doesNotContainNull().isEqualTo(ids);
+        assertThat(idOf(tenant, "cookie:kept")).isNull();
     }
 
     @Test

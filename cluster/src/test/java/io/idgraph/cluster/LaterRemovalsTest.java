@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored tenant lacks what its source removed later, and differs from it in nothing else. */
 class LaterRemovalsTest {
@@ -139,10 +140,7 @@ class LaterRemovalsTest {
         List<String> older = fixture.store().names();
         expireCookiesAfter(7);
         cluster.world.runFor(2 * ARCHIVING_MILLIS);
-        RestoreFixture target = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
-        ArchiveScenes.objects(target, "/log/").stream()
-                .filter(name -> !older.contains(name))
-                .forEach(target.store()::lose);
+        RestoreFixture target = elsewhereWithoutLogSince(older);
 
         TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.ALL));
 
@@ -213,6 +211,27 @@ class LaterRemovalsTest {
         cluster.world.runFor(ARCHIVING_MILLIS);
 
         assertThat(fixture.export(copy)).isEqualTo(profiles).hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the log says whom a sweep took", withExceptions = AssertionError.class)
+    void aSweepThatWasCalledOffInALostLogIsNotFinished() {
+        TenantEntry shop = shopWithOldCookies(1, PEOPLE);
+        List<String> older = fixture.store().names();
+        callOffSweep(shop, 300);
+        RestoreFixture target = elsewhereWithoutLogSince(older);
+
+        TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.ALL));
+
+        assertThat(identifiersOf(target, copy)).hasSameSizeAs(identifiersOf(fixture, shop));
+    }
+
+    private RestoreFixture elsewhereWithoutLogSince(List<String> older) {
+        RestoreFixture target = fixture.elsewhere(new TestCluster(NodeSettings.defaults()));
+        ArchiveScenes.objects(target, "/log/").stream()
+                .filter(name -> !older.contains(name))
+                .forEach(target.store()::lose);
+        return target;
     }
 
     private TenantEntry shopWithOldCookies(int partitions, int people) {

@@ -6,16 +6,19 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.CensusResult.Finding;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.graph.policy.Policy;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ final class Case {
     private final OpenCensus census;
     private final Set<Integer> reported;
     private final List<Part> setAsideWithSeed;
+    private final int level;
 
     /** The parts are by shard. The tenant is null if the directory lacks it. */
     Case(
@@ -42,7 +46,9 @@ final class Case {
             SortedMap<Integer, Part> parts,
             OpenCensus census,
             Set<Integer> reported,
-            List<Part> setAsideWithSeed) {
+            List<Part> setAsideWithSeed,
+            int level) {
+        this.level = level;
         this.setAsideWithSeed = setAsideWithSeed;
         this.tenant = tenant;
         this.listed = listed;
@@ -100,10 +106,11 @@ final class Case {
             return Ruling.sound(
                     finding(latest, new Verdict(census.number(), stateOf(latest).position(), furthest, null)),
                     staleParts(latest),
-                    winner(latest));
+                    winner(latest),
+                    epochsOwedToFormerSlices(latest));
         }
         // A recovery starts from the home that the directory names, so that should be one whose records agree.
-        Part best = homes().filter(home -> disagreement(home).isEmpty() && !isUnfinished(home))
+        Part best = homes().filter(home -> disagreement(home).isEmpty() && epochsOwedToFormerSlices(home).isEmpty() && !isUnfinished(home))
                 .max(LATEST_LAST)
                 .orElse(latest);
         var verdict =
@@ -154,22 +161,46 @@ final class Case {
         if (home.standing().isLeaving() && !reported.contains(successor)) {
             return Optional.of("shard " + successor + " no longer exists");
         }
-        for (var slice : stateOf(home).epochsAccepted().entrySet()) {
-            int shard = slice.getKey();
+        for (int shard : stateOf(home).epochsAccepted().keySet()) {
             if (!reported.contains(shard)) {
                 return Optional.of("shard " + shard + " no longer exists");
             }
-            // Another home there has leapt that slice too, and both homes may have leapt to the same epoch.
-            boolean isAnothersSlice =
-                    shard != home.shard() && partOn(shard).standing().isInOffice();
-            if (isInQuestion(home, shard)
-                    && (isAnothersSlice
-                            || !HomeReplica.accepts(
-                                    slice.getValue(), partOn(shard).epoch()))) {
+            if (disagrees(home, shard) && !isFormerSliceBehind(home, shard)) {
                 return Optional.of("shards " + home.shard() + " and " + shard + " have gone back to different moments");
             }
         }
         return Optional.empty();
+    }
+
+    private boolean disagrees(Part home, int shard) {
+        // Another home there has leapt that slice too, and both homes may have leapt to the same epoch.
+        boolean isAnothersSlice =
+                shard != home.shard() && partOn(shard).standing().isInOffice();
+        return isInQuestion(home, shard)
+                && (isAnothersSlice
+                        || !HomeReplica.accepts(
+                                epochsAccepted(home, shard), partOn(shard).epoch()));
+    }
+
+    /** The home has taken its last range, so the write sets that it cannot follow would only empty it. */
+    private boolean isFormerSliceBehind(Part home, int shard) {
+        return level >= Levels.SECOND
+                && shard != home.shard()
+                && isNeeded(home, shard)
+                && !home.standing().slices().contains(shard)
+                && partOn(shard).certainPosition() <= stateOf(home).certainPosition()
+                && disagrees(home, shard);
+    }
+
+    private Map<Integer, Long> epochsOwedToFormerSlices(Part home) {
+        return stateOf(home).epochsAccepted().keySet().stream()
+                .filter(shard -> isFormerSliceBehind(home, shard))
+                .collect(Collectors.toMap(
+                        shard -> shard, shard -> epochsAccepted(home, shard).getLast()));
+    }
+
+    private static List<Long> epochsAccepted(Part home, int shard) {
+        return Objects.requireNonNull(stateOf(home).epochsAccepted().get(shard));
     }
 
     /** What a shard that has gone back holds again, or no longer knows, of a tenant that has moved on and lost nothing. */
@@ -177,7 +208,10 @@ final class Case {
         return shards().distinct()
                 .filter(shard -> shard != home.shard() && reported.contains(shard) && isInQuestion(home, shard))
                 .map(this::partOn)
-                .filter(part -> hasStaleHome(part, home) || hasStrayRecords(part, home) || hasLostTrail(part, home))
+                .filter(part -> hasStaleHome(part, home)
+                        || hasStrayRecords(part, home)
+                        || hasLostTrail(part, home)
+                        || isFormerSliceBehind(home, part.shard()))
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.census;
 
 import io.idgraph.cluster.shard.Commands.Yield;
+import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.wire.ByteReader;
@@ -24,6 +25,9 @@ final class CensusMessages {
     }
 
     record ObeyCensus(int shard, List<CensusOrder> orders) {
+        /** In place of the flag before an order. Since level 2. */
+        private static final int YIELD_WITH_EPOCH = 2;
+
         static ObeyCensus read(ByteReader in) {
             var request = new ObeyCensus(in.smallVarint(), new ArrayList<>());
             while (in.hasMore()) {
@@ -39,15 +43,17 @@ final class CensusMessages {
         }
 
         private static CensusOrder readOrder(TenantRef tenant, ByteReader in) {
-            return in.bool()
-                    ? new YieldOrder(tenant, Yield.read(in))
+            boolean hasEpoch = in.skipIf(YIELD_WITH_EPOCH);
+            return hasEpoch || in.bool()
+                    ? new YieldOrder(
+                            tenant, new Yield(in.varint(), in.varint(), Standing.read(in), hasEpoch ? in.varint() : 0))
                     : new SetAsideOrder(tenant, in.string(), in.optional(Policy::read));
         }
 
         private static void writeOrder(CensusOrder order, ByteWriter out) {
             switch (order) {
                 case YieldOrder(var tenant, var body) ->
-                    body.writeTo(tenant.writeTo(out).bool(true));
+                    body.writeTo(tenant.writeTo(out).u8(body.epochOwed() == 0 ? 1 : YIELD_WITH_EPOCH));
                 case SetAsideOrder(var tenant, var cause, var policy) ->
                     tenant.writeTo(out).bool(false).string(cause).optional(policy, Policy::writeTo);
             }

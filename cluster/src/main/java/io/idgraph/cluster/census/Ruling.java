@@ -8,6 +8,7 @@ import io.idgraph.cluster.state.Standing;
 import io.idgraph.control.api.CensusResult.Finding;
 import io.idgraph.graph.policy.Policy;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,18 +21,25 @@ record Ruling(
         Finding finding,
         List<Part> parts,
         @Nullable Standing winner,
+        Map<Integer, Long> epochsOwed,
         @Nullable Policy policy) {
-    static Ruling sound(Finding finding, List<Part> stale, Standing home) {
-        return new Ruling(finding, stale, home, null);
+    static Ruling sound(Finding finding, List<Part> stale, Standing home, Map<Integer, Long> epochsOwed) {
+        return new Ruling(finding, stale, home, epochsOwed, null);
     }
 
     static Ruling unsound(Finding finding, List<Part> everywhere, @Nullable Policy lastPolicy) {
-        return new Ruling(finding, everywhere, null, lastPolicy);
+        return new Ruling(finding, everywhere, null, Map.of(), lastPolicy);
     }
 
     CensusOrder orderFor(Part part) {
         return winner != null
-                ? new YieldOrder(part.tenant(), new Yield(part.standing().lastMove(), part.epoch(), winner))
+                ? new YieldOrder(
+                        part.tenant(),
+                        new Yield(
+                                part.standing().lastMove(),
+                                part.epoch(),
+                                winner,
+                                epochsOwed.getOrDefault(part.shard(), 0L)))
                 : new SetAsideOrder(
                         part.tenant(), Objects.requireNonNull(finding.verdict().cause()), policy);
     }

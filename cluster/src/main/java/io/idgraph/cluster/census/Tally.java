@@ -35,7 +35,8 @@ final class Tally {
             List<ShardReport> reports,
             List<TenantEntry> listed,
             Predicate<TenantRef> isReplaced,
-            Predicate<TenantRef> isDeleted) {
+            Predicate<TenantRef> isDeleted,
+            int level) {
         hasServed = census.coversAll() && ShardReport.areAllOpen(reports);
         SortedSet<Integer> reported =
                 reports.stream().map(ShardReport::shard).collect(Collectors.toCollection(TreeSet::new));
@@ -58,12 +59,14 @@ final class Tally {
                             Objects.requireNonNullElseGet(parts.remove(ref), TreeMap::new),
                             census,
                             reported,
-                            setAside.getOrDefault(ref.seed(), List.of())),
+                            setAside.getOrDefault(ref.seed(), List.of()),
+                            level),
                     entry,
                     census);
         }
         parts.forEach((ref, found) -> {
-            var unlisted = new Case(ref, null, found, census, reported, setAside.getOrDefault(ref.seed(), List.of()));
+            var unlisted =
+                    new Case(ref, null, found, census, reported, setAside.getOrDefault(ref.seed(), List.of()), level);
             if (unlisted.hasRecords() && !isDeleted.test(ref) && ids.add(ref.id())) {
                 sortUnlisted(unlisted, isReplaced.test(ref));
             }

@@ -292,6 +292,9 @@ final class CommandRunner {
                 order.winner(),
                 ownership.position() == 0
                         && order.lastMoveSeen() >= order.winner().lastMoveFrom(shard));
+        if (order.epochOwed() > 0) {
+            slice.emptyThrough(order.epochOwed());
+        }
     }
 
     private void clearFor(Standing winner, boolean hasItsLog) {

@@ -17,10 +17,16 @@ import org.jspecify.annotations.Nullable;
 public final class Commands {
     private Commands() {}
 
-    /** It is void unless the shard is still as the census saw it. */
-    public record Yield(long lastMoveSeen, long epochSeen, Standing winner) {
+    /**
+     * It is void unless the shard is still as the census saw it.
+     *
+     * @param epochOwed that of the write set which takes the slice's last range, if it is to count as having that. Otherwise 0, as
+     *     always at the first level
+     */
+    public record Yield(long lastMoveSeen, long epochSeen, Standing winner, long epochOwed) {
+        /** Takes the rest of the reader. */
         public static Yield read(ByteReader in) {
-            return new Yield(in.varint(), in.varint(), Standing.read(in));
+            return new Yield(in.varint(), in.varint(), Standing.read(in), in.hasMore() ? in.varint() : 0);
         }
 
         public Command commandFor(TenantRef tenant) {
@@ -28,7 +34,8 @@ public final class Commands {
         }
 
         public ByteWriter writeTo(ByteWriter out) {
-            return out.varint(lastMoveSeen).varint(epochSeen).add(winner::writeTo);
+            out.varint(lastMoveSeen).varint(epochSeen).add(winner::writeTo);
+            return epochOwed == 0 ? out : out.varint(epochOwed);
         }
     }
 

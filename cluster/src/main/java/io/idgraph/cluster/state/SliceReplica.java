@@ -177,6 +177,13 @@ public final class SliceReplica {
         unapplied = emptyingThen(new ByteReader(new byte[0]));
     }
 
+    /** The write sets up to this epoch then count as repeats. They would have left it as empty. */
+    public void emptyThrough(long epoch) {
+        abandon();
+        writeSets.skipTo(epoch);
+        lostRangeEpoch = epoch;
+    }
+
     private static ByteReader emptyingThen(ByteReader mutations) {
         var out = new ByteWriter();
         Mutations.dropRange(out, 0, Keys.END);
