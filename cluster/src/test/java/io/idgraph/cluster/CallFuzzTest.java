@@ -346,6 +346,11 @@ class CallFuzzTest {
                         .varint(1)
                         .add(new Bars(Horizons.NONE, List.of(floor))::writeTo));
 
+        add(
+                Method.LIST_STAND_IN_MEMBERS,
+                new TenantRef(901, 7)
+                        .writeTo(new ByteWriter().varint(tenant.home()))
+                        .add(Identifier.of("cookie:a")::writeTo));
         add(Method.SURVEY_SLICE, home.request());
         add(Method.COPY_SLICE, new TenantRef(904, 7).writeTo(home.request()).bool(true));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));

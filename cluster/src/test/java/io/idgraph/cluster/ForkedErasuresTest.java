@@ -8,10 +8,13 @@ import static io.idgraph.cluster.api.RecoveryRequest.WITH_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Shown;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.ProfileIds;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures between a cold restore and {@code backup set} act on the archived history as if they had followed it. */
 class ForkedErasuresTest extends ColdRestoreFixture {
+    private static final String PHONE = "phone:+14155552671";
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void oneTakesHerProfilesInBothHistories(int partitions) {
@@ -33,6 +38,61 @@ class ForkedErasuresTest extends ColdRestoreFixture {
 
         assertThat(served("login:ada", "email:old@x.org", "email:new@x.org", "login:bob"))
                 .containsExactly("login:bob");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void oneSparesAStrangerWhoHasHerPhoneInTheArchive(int partitions) {
+        archive.tenant("shop", partitions);
+        save(link(2, "login:ada", PHONE));
+        restoreFromBeforeArchive(() -> save(
+                operator(Op.UNLINK, "u", 3, "login:ada", PHONE),
+                link(4, "login:bob", PHONE),
+                link(4, "login:bob", "cookie:his")));
+        save(operator(Op.ERASE, "e", 5, PHONE), operator(Op.ERASE, "again", 6, PHONE));
+
+        recoverFromArchive();
+
+        assertThat(served("login:ada", PHONE, "login:bob", "cookie:his")).containsExactly("login:bob", "cookie:his");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneByHerPhoneTakesHerIfThatIsStillHers(boolean hadItInTheCopies) {
+        save(hadItInTheCopies ? link(2, "login:ada", PHONE) : link(2, "login:bob"));
+        restoreFromBeforeArchive(() -> save(link(3, "login:ada", PHONE), link(3, "login:ada", "cookie:hers")));
+        save(operator(Op.ERASE, "e", 5, PHONE));
+
+        recoverFromArchive();
+
+        assertThat(served("login:ada", PHONE, "cookie:hers")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneForAVersionOfHerProfileTakesAllOfHerButNoSecondPerson(boolean hasMerged) {
+        restoreFromBeforeArchive(() -> {
+            save(link(2, "login:ada", "cookie:hers"), link(2, "login:bob"));
+            if (hasMerged) {
+                save(operator(Op.RELEASE, "r", 3, "login:ada", "login:bob"));
+            }
+        });
+        var seen = cluster.resolve("n0", archive.find("shop"), IdentityService.LATEST, "login:ada")
+                .profiles()
+                .getFirst();
+        save(new Event(
+                Op.ERASE,
+                "e",
+                5,
+                identifiers("login:ada"),
+                Flags.NONE,
+                Event.NONE_IGNORED,
+                new Shown(ProfileIds.scrambledIn(seen.id()), seen.version())));
+
+        recoverFromArchive();
+
+        assertThat(served("login:ada", "login:bob")).containsExactly("login:bob");
+        assertThat(has("shop", "cookie:hers")).isEqualTo(hasMerged);
     }
 
     @Test

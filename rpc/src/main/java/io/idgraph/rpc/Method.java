@@ -89,7 +89,8 @@ public enum Method {
     TAKE_OVER_RESTORES,
     NOTE_DEBT,
     END_HOME,
-    LIST_POSITIONS_KEPT;
+    LIST_POSITIONS_KEPT,
+    LIST_STAND_IN_MEMBERS;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

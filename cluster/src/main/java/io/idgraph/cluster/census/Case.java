@@ -110,7 +110,9 @@ final class Case {
                     epochsOwedToFormerSlices(latest));
         }
         // A recovery starts from the home that the directory names, so that should be one whose records agree.
-        Part best = homes().filter(home -> disagreement(home).isEmpty() && epochsOwedToFormerSlices(home).isEmpty() && !isUnfinished(home))
+        Part best = homes().filter(home -> disagreement(home).isEmpty()
+                        && epochsOwedToFormerSlices(home).isEmpty()
+                        && !isUnfinished(home))
                 .max(LATEST_LAST)
                 .orElse(latest);
         var verdict =

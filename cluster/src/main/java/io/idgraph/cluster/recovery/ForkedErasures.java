@@ -38,7 +38,9 @@ final class ForkedErasures {
     private final boolean hasWholeLog;
     private final Map<Fingerprint, Floor> floors;
     private final List<LogEntry.OfEvent> erasures = new ArrayList<>();
-    private final List<EventBatch> batches = new ArrayList<>();
+
+    /** Those and the {@code unsuppress} events, as the log's pages had them. */
+    private final List<List<LogEntry.OfEvent>> pages = new ArrayList<>();
 
     private ForkedErasures(Keys keys, long parted, boolean hasWholeLog, Map<Fingerprint, Floor> floors) {
         this.keys = keys;
@@ -61,25 +63,46 @@ final class ForkedErasures {
     /** @param standIn has the archived history up to {@code kept} */
     LaterBars.OtherHistory onto(LaterBars.Source standIn, long kept) {
         return new LaterBars.OtherHistory(
-                batches,
+                this::eventsFor,
                 (_, taker) -> floorsOf(standIn, kept)
                         .thenCompose(changed -> Sweep.over(pagesBeside(changed.keySet()), 1, taker)));
     }
 
     private CompletableFuture<?> take(List<LogEntry> entries) {
-        var batch = new EventBatch.Builder();
+        List<LogEntry.OfEvent> page = new ArrayList<>();
         for (LogEntry entry : entries) {
             if (entry instanceof LogEntry.OfEvent saved) {
                 if (saved.event().op() == Op.UNSUPPRESS) {
-                    batch.add(saved.event());
+                    page.add(saved);
                 } else if (hasActed(saved)) {
                     erasures.add(saved);
-                    addErasure(saved.event(), batch);
+                    page.add(saved);
                 }
             }
         }
-        EventBatch built = batch.build();
-        return completedFuture(built.count() > 0 && batches.add(built));
+        return completedFuture(!page.isEmpty() && pages.add(page));
+    }
+
+    private CompletableFuture<List<EventBatch>> eventsFor(LaterBars.Profiles standIn) {
+        return new ErasedPeople(keys, floors)
+                .meetingStrangers(erasures, standIn)
+                .thenApply(misled ->
+                        pages.stream().map(page -> batchOf(page, misled)).toList());
+    }
+
+    private static EventBatch batchOf(List<LogEntry.OfEvent> page, Set<Long> meetingStrangers) {
+        var batch = new EventBatch.Builder();
+        for (LogEntry.OfEvent saved : page) {
+            Event event = saved.event();
+            if (event.op() == Op.UNSUPPRESS) {
+                batch.add(event);
+            } else if (event.is(Flags.ONLY_NAMED) || meetingStrangers.contains(saved.position())) {
+                batch.add(onlyNamed(event));
+            } else {
+                addErasure(event, batch);
+            }
+        }
+        return batch.build();
     }
 
     /** The log has no outcomes, and one that was refused must not act now. */
@@ -97,13 +120,20 @@ final class ForkedErasures {
      * the same ID, and so does nothing if the first has acted.
      */
     private static void addErasure(Event erasure, EventBatch.Builder batch) {
-        if (erasure.shown() == null) {
-            batch.add(erasure);
+        // Its sender has not seen who else the profile has in the archive.
+        Event whole = erasure.shown() == null ? erasure : withFlags(erasure, erasure.flags() | Flags.IF_ONE_PERSON);
+        batch.add(whole);
+        if (whole.is(Flags.IF_ONE_PERSON)) {
+            batch.add(onlyNamed(erasure));
         }
-        if (erasure.shown() != null || erasure.is(Flags.IF_ONE_PERSON)) {
-            int flags = (erasure.flags() & ~Flags.IF_ONE_PERSON) | Flags.ONLY_NAMED;
-            batch.add(new Event(Op.ERASE, erasure.id(), erasure.ts(), erasure.identifiers(), flags));
-        }
+    }
+
+    private static Event onlyNamed(Event erasure) {
+        return withFlags(erasure, (erasure.flags() & ~Flags.IF_ONE_PERSON) | Flags.ONLY_NAMED);
+    }
+
+    private static Event withFlags(Event erasure, int flags) {
+        return new Event(Op.ERASE, erasure.id(), erasure.ts(), erasure.identifiers(), flags);
     }
 
     /** An erasure that has changed no floor of the stand-in was the redelivery of an archived one, and leaves none. */

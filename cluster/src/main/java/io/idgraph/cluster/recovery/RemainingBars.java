@@ -90,7 +90,7 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         boolean isBehind = archivedTo.getMax() > home.certainPosition();
                         sources.add(isBehind ? 0 : sources.size(), allOf(home));
                     }
-                    ofFork.forEach(floors -> sources.add(new LaterBars.OtherHistory(List.of(), floors)));
+                    ofFork.forEach(floors -> sources.add(new LaterBars.OtherHistory(floors)));
                     return completedFuture(null);
                 })
                 .thenApply(_ -> {

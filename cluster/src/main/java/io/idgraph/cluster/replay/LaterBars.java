@@ -2,6 +2,7 @@ package io.idgraph.cluster.replay;
 
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Horizons;
 import java.util.List;
@@ -34,13 +35,28 @@ public record LaterBars(
         CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker);
 
         /** They are run before the pages. */
-        default List<EventBatch> events() {
-            return List.of();
+        default CompletableFuture<List<EventBatch>> eventsFor(Profiles standIn) {
+            return CompletableFuture.completedFuture(List.of());
         }
     }
 
+    public interface Profiles {
+        /** The members of its profile, if it has one. Fails with {@code TOO_LARGE} if they are too many to list. */
+        CompletableFuture<List<Identifier>> membersWith(Identifier identifier);
+    }
+
     /** The erasures of a history that has gone on beside the one which is kept. Its horizons are of another policy. */
-    public record OtherHistory(List<EventBatch> events, Source source) implements Source {
+    public record OtherHistory(Function<Profiles, CompletableFuture<List<EventBatch>>> events, Source source)
+            implements Source {
+        public OtherHistory(Source source) {
+            this(source::eventsFor, source);
+        }
+
+        @Override
+        public CompletableFuture<List<EventBatch>> eventsFor(Profiles standIn) {
+            return events.apply(standIn);
+        }
+
         @Override
         public CompletableFuture<Void> forEach(long after, Function<Bars, CompletableFuture<?>> taker) {
             return source.forEach(0, bars -> taker.apply(new Bars(Horizons.NONE, bars.floors())));

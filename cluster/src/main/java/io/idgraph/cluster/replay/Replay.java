@@ -6,6 +6,7 @@ import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.replay.ReplayMessages.BarStandIn;
 import io.idgraph.cluster.replay.ReplayMessages.FinishStandIn;
+import io.idgraph.cluster.replay.ReplayMessages.ListStandInMembers;
 import io.idgraph.cluster.replay.ReplayMessages.ReplayRecords;
 import io.idgraph.cluster.replay.ReplayMessages.ReplayRepairs;
 import io.idgraph.cluster.replay.ReplayMessages.SweepStandIn;
@@ -17,6 +18,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.table.Keys;
@@ -145,8 +147,7 @@ public record Replay(Loop loop, GroupCalls groups) {
         return Sweep.over(
                         later.sources(),
                         1,
-                        source -> Sweep.over(
-                                        isFirstTime ? source.events() : List.of(), 1, events -> append(standIn, events))
+                        source -> (isFirstTime ? runEventsOf(source, standIn) : CompletableFuture.completedFuture(null))
                                 .thenCompose(_ -> source.forEach(later.after(), bars -> {
                                     highest[0] = highest[0].raisedTo(bars.horizons());
                                     expiry.follow(bars);
@@ -160,6 +161,15 @@ public record Replay(Loop loop, GroupCalls groups) {
                                                             .encode());
                                 })))
                 .thenApply(_ -> highest[0]);
+    }
+
+    private CompletableFuture<Void> runEventsOf(LaterBars.Source source, TenantEntry standIn) {
+        return source.eventsFor(identifier -> call(
+                                standIn,
+                                Method.LIST_STAND_IN_MEMBERS,
+                                (home, ref) -> new ListStandInMembers(home, ref, identifier).encode())
+                        .thenApply(reply -> reply.list(Identifier::read)))
+                .thenCompose(batches -> Sweep.over(batches, 1, events -> append(standIn, events)));
     }
 
     private CompletableFuture<Void> sweep(TenantEntry standIn, Horizons horizons, int witness) {

@@ -3,6 +3,7 @@ package io.idgraph.cluster.replay;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.StandIns;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.wire.ByteReader;
@@ -69,6 +70,17 @@ final class ReplayMessages {
             ByteWriter out =
                     new ByteWriter().varint(shard).add(standIn::writeTo).add(horizons::writeTo);
             return witness == StandIns.NO_TENANT ? out : out.varint(witness);
+        }
+    }
+
+    /** Asks for the members of the identifier's profile. Since the second cluster level. */
+    record ListStandInMembers(int shard, TenantRef standIn, Identifier identifier) {
+        static ListStandInMembers read(ByteReader in) {
+            return new ListStandInMembers(in.smallVarint(), TenantRef.read(in), Identifier.read(in));
+        }
+
+        ByteWriter encode() {
+            return new ByteWriter().varint(shard).add(standIn::writeTo).add(identifier::writeTo);
         }
     }
 

@@ -7,6 +7,7 @@ import io.idgraph.cluster.epoch.LoneEpochs;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.replay.ReplayMessages.BarStandIn;
+import io.idgraph.cluster.replay.ReplayMessages.ListStandInMembers;
 import io.idgraph.cluster.replay.ReplayMessages.SweepStandIn;
 import io.idgraph.cluster.shard.Commands.ReplayRecord;
 import io.idgraph.cluster.shard.Shard;
@@ -22,8 +23,10 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.Horizons;
@@ -37,6 +40,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -72,6 +76,18 @@ final class StandInSweeps {
                                 request.bars().entriesFor(home.erasures(), request.keptThrough(), home.position()));
                     })
                     .thenApply(_ -> new ByteWriter());
+        });
+        calls.serve(Method.LIST_STAND_IN_MEMBERS, (_, in) -> {
+            var request = ListStandInMembers.read(in);
+            var log = new Log(shards.leader(request.shard()), request.standIn());
+            return log.whenStill(tenant ->
+                            log.inquire(tenant, reads -> reads.resolve(List.of(request.identifier()), true)))
+                    .thenApply(found -> new ByteWriter()
+                            .list(
+                                    Optional.ofNullable(found.profiles().getFirst())
+                                            .map(ProfileView::members)
+                                            .orElse(List.of()),
+                                    Identifier::writeTo));
         });
         calls.serve(Method.SWEEP_STAND_IN, (_, in) -> {
             var request = SweepStandIn.read(in);
