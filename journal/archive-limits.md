@@ -6,10 +6,8 @@ Each of these has two histories that leave the same bytes. Two earlier arguments
 **The whole archive goes back,** with the objects that were deleted since. That is byte for byte the archive of a cluster
 that died then, which must be restored unasked. While the cluster runs, `verify` compares the archive with the shards.
 
-**The log of a change of expiry is lost, and no later state of the tenant is left.** The removals have only horizons. A
-sweep that was finished and one that was called off leave the same horizon, and a sweep below an earlier horizon leaves
-none. A restore or a recovery that accepts the loss then finishes the first kind and omits the second. Archiving each
-expired identifier's fingerprint would tell, but that is a second copy of the log, which can be lost as well.
+**The log of a sweep that was called off is lost, and no later state of the tenant is left.** Nothing else says
+[whom it took](bugs/lost-change-of-expiry.md).
 
 **An abandoned archive returns unmarked.** See [its bug](bugs/revoked-key-returns-from-left-archive.md).
 

@@ -9,5 +9,8 @@
 - **A bug of this fix,** found by a model testing it: the originals' own memory of a rehearsal counted too, so a later move to new clones went unseen. Only the clone's now counts.
 - **Rejected:** never making a directory old. That is simpler, but a cluster that returns to all its old volumes would lose writes in silence. Ignoring running clones would prove a disk whose clone is acknowledging writes.
 - **Cost:** a restart beside an unmarked clone can count as a reboot.
-- **Left:** originals that were stopped when a rehearsal began and when it ended. If they did not run between, their disks and notes are those of a cluster that moved to the clones and wrote there, which must not serve.
-- **Tests:** `ClonedVolumesTest`, `UnseenRollbackTest.norOneWhoseCloneBeganBesideIt`, `MemoryNoteTest.anOriginalSeesACloneThatHasRunInItsPlaceSinceAReboot` and the case after it. Six real nodes with two loops each showed both bugs before the fix, and neither after it.
+- **A third bug:** originals that were stopped when a rehearsal began and when it ended still stalled. From level 2, a clone's note says whether it has logged anything but housekeeping, and an unused
+  one only takes the proof away. Whatever a client was told is in the logs of two nodes, whose originals are then old.
+- **Its second reader** found that 0.5.0 would misread that bit, so a node sets it only if it starts at level 2. A frame that a crash kept out of the note, or a used clone at a third path, also passed for unused.
+- **Left:** such a rehearsal at level 1, or one that writes or moves replicas. Its disks and notes are those of a cluster that moved to the clones and wrote there, which must not serve.
+- **Tests:** `ClonedVolumesTest`, `UnmarkedClonesTest`, `UnseenRollbackTest.norOneWhoseCloneBeganBesideIt`, `MemoryNoteTest.anOriginalSeesACloneThatHasRunInItsPlaceSinceAReboot` and the case after it. Six real nodes with two loops each showed the first two bugs before the fix, and neither after it.

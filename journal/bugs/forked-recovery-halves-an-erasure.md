@@ -8,7 +8,7 @@
 - **Fix.** `ForkedErasures` runs the home's erasures and `unsuppress` events since the fork at the end of the archived
   history, so the ordinary rules decide. The floors that those erasures left follow, for members that only the home had.
   - One that the home had refused is left out.
-  - One that meets several people in the archive, or was meant for one version of a profile, takes only the home's members.
+  - One that meets several people in the archive, or [a stranger](forked-erasure-took-a-stranger.md), takes only the home's members.
   - One whose ID the archive has is a duplicate, and leaves no floors.
 - **Rejected.** Closing the window, since a restored cluster may never get an archive. Storing each erasure's position, ID
   and scope in its floors, which changes the state of every tenant for this one case.

@@ -10,5 +10,8 @@
   - With a policy given, it reported half a replay as done if the predecessor's home was gone. It now says that the log is not whole.
 - **Not explained:** a second run's checker also flagged one tenant's read and export and five tenants' mirrors. That checker was not run again.
 - **What stays:** a tenant whose only copy had come onto the restored nodes since the backup is gone from them, as after any move. Restoring the other nodes from the same backup brings it back.
+- **No fix for that is possible.** A, B and C are copied halfway through a recovery. It ends, the tenant moves onto them, and D, E and F free the original, as they must before any erasure in it can be purged.
+  A, B and C then go back. Take two histories whose logs differ only in the identifier of an event in the second half. Every disk that is left has the same records in both, and the tenants must differ. Freeing later
+  only moves the moment. The tenant is set aside, and its recovery asks for `--yes`. `halfAReplayBesideCurrentDisksLosesNothing` is expected to fail.
 - **Cost:** one more call in each step of a recovery.
 - **Tests:** `RestoredRecoveryTest.whatTheBackupHeldIsKept` with `HALF_REPLAYED`, the founders and 2 partitions; `theControlGroupMayBeRestoredTwice`; `aRecoveryThatNoDirectoryKnowsOfIsNotBegunAfresh`; `norDoesItPassForRecoveredIfTheControlGroupGoesBackWithIt`.

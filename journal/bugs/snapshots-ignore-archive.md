@@ -8,5 +8,6 @@
   - After a power loss that one of six nodes did not survive, none of 12 tenants served, where 6 do. A census waits for every shard, and for the archive.
 - **Fix:** after a doubt a shard counts its log objects again. At level 2 it now reads those that it does not remember, and sets aside each home that has leapt over one of their positions. Its recovery takes the archive's history.
 - **A first version** still archived what such a home had taken since. That passed for the newest history, and the recovery was called exact.
-- **Left:** tenants serve until the archive has answered, since a wait would make every power loss depend on it. A snapshot in that time hides the lost history. Nothing compares the catalog, or finds a second home.
+- **Then:** [the catalog is compared too](unmarked-snapshots-miss-later-folder.md), and a census follows if it has gone back.
+- **Left:** tenants serve until the archive has answered, since a wait would make every power loss depend on it. A snapshot in that time hides the lost history. If the archive shows no change of the catalog, nothing looks for a second home.
 - **Test:** `UnmarkedSnapshotsTest`. `itServesNothingUntilTheArchiveHasAnswered` is expected to fail.

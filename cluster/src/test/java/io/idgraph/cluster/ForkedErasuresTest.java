@@ -174,6 +174,21 @@ class ForkedErasuresTest extends ColdRestoreFixture {
         assertThat(served("cookie:hers")).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(value = "her other members' floors take only themselves", withExceptions = AssertionError.class)
+    void oneByAPhoneThatHasChangedHandsStillTakesAllOfHer() {
+        save(link(2, "login:ada", PHONE));
+        restoreFromBeforeArchive(() -> save(
+                operator(Op.UNLINK, "u", 3, "login:ada", PHONE),
+                link(4, "login:bob", PHONE),
+                link(4, "login:ada", "cookie:hers")));
+        save(operator(Op.ERASE, "e", 5, PHONE));
+
+        recoverFromArchive();
+
+        assertThat(served("cookie:hers")).isEmpty();
+    }
+
     private void purgeAdaInFork() {
         restoreFromBeforeArchive(() -> save(link(2, "login:ada", "cookie:hers"), link(2, "login:bob", "cookie:his")));
         cluster.call("n0", service -> service.putTenant("shop", PolicyChange.NONE.withPurgeAfter(0)));

@@ -1,0 +1,9 @@
+# An upload can land behind `archive_purged_to` (open)
+
+- **Found by** a review of purges. It has not been shown on real processes.
+- **It shows** in a test that puts a log object back after its pruning. The field has passed the erasure, and the archive has her values until the next pass.
+- **Two histories.** A leader sends an object with her values, gets no answer, and dies. Its successor uploads the same records, and they are pruned in time. In one history the request was dropped. In the other a
+  proxy or a file server still holds it. Every node, disk and listing is the same for as long as it is held. The field must rise within `--keep` in the first, and must not rise in the second. So no rule for the field is right.
+- **Considered, and not built:** having a purge wait for each node's open uploads, or having a late uploader delete its object. In those histories the uploader is dead, so neither changes them or the test.
+- **What could fix it** is [an archive in which a late object is harmless](../archive-limits.md): a log under keys that pruning destroys. That is a new format with a new way to lose the whole log, and was not tried.
+- **Test:** `PurgeTest.anUploadThatLandsAfterThePurgeBringsNoValueBack` is expected to fail.
