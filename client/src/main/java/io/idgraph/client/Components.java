@@ -3,6 +3,7 @@ package io.idgraph.client;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Which identifiers some pairs connect: a union-find with path halving. */
 final class Components {
@@ -14,6 +15,20 @@ final class Components {
 
     boolean joins(List<String> pair) {
         return rootOf(pair.get(0)).equals(rootOf(pair.get(1)));
+    }
+
+    /** The same if these were joined too, which they do not stay. */
+    boolean joinsWith(List<String> pair, Stream<List<String>> more) {
+        if (joins(pair)) {
+            return true;
+        }
+        var ofRoots = new Components();
+        more.forEach(each -> ofRoots.join(rootsOf(each)));
+        return ofRoots.joins(rootsOf(pair));
+    }
+
+    private List<String> rootsOf(List<String> pair) {
+        return pair.stream().map(this::rootOf).toList();
     }
 
     private String rootOf(String identifier) {

@@ -38,6 +38,7 @@ final class Welds {
         final Map<List<String>, Weld> linkedSince = new LinkedHashMap<>();
         final Set<List<String>> introductions = new HashSet<>();
         final Map<List<String>, Held> heldSince = new LinkedHashMap<>();
+        final FormerLinks formerLinks = new FormerLinks();
         final List<Weld> welds = new ArrayList<>();
         long firstWrong = Long.MAX_VALUE;
         /** From then on a wrong pair has made an introduction final. */
@@ -254,8 +255,29 @@ final class Welds {
                     entry.allPairs().forEach(pair -> noteHeld(new Held(pair, entry.position())));
                 }
             }
+            noteFormerLinks(entry);
             earlierLinks.follow(entry);
         });
+    }
+
+    private void noteFormerLinks(LogEntry entry) {
+        for (List<String> pair : entry.linked()) {
+            // A cut pair returns unjudged.
+            boolean isSound = !neededOthers(entry, pair) && !entry.wereCut().contains(pair) && !plan.undoes(entry, pair);
+            formerLinksOf(pair).forEach(former -> former.noteLink(names.of(pair), entry.position(), isSound));
+        }
+        for (LogEntry.Before cut : entry.op().equals("unlink") ? entry.before() : List.<LogEntry.Before>of()) {
+            List<String> name = names.of(cut.pair());
+            if (Revert.hasSent(entry)) {
+                formerLinksOf(name).forEach(former -> former.forget(name));
+            } else {
+                formerLinksOf(name).forEach(former -> former.noteUnlink(name, cut.linkedUntil()));
+            }
+        }
+    }
+
+    private Stream<FormerLinks> formerLinksOf(List<String> pair) {
+        return profilesOf(pair).filter(suspected::contains).map(profile -> profile.formerLinks);
     }
 
     private void noteHeld(Held held) {
@@ -316,11 +338,17 @@ final class Welds {
                         with.join(name);
                         without.join(name);
                     });
+            // Entries of the fourth edition do not say that one linked within a wrong merge.
+            profile.formerLinks.forEachNewer((name, position) -> steps.add(new Step(position, () -> {
+                if (with.joins(name)) {
+                    profile.formerLinks.forget(name);
+                }
+            })));
             profile.linkedSince.forEach((name, link) -> steps.add(new Step(link.position(), () -> {
                 boolean neededOthers = link.isWithin()
                         || with.joins(name)
                         || (profile.introductions.contains(name) && !joinsLoginAndEmail(profile, name, without));
-                if (neededOthers && link.position() >= profile.firstWrong && !without.joins(name)) {
+                if (neededOthers && link.position() >= profile.firstWrong && !without.joinsWith(name, profile.formerLinks.standingAt(link.position()))) {
                     profile.welds.add(link);
                 } else if (link.isWithin() && link.position() >= profile.finalFrom) {
                     profile.welds.add(link);

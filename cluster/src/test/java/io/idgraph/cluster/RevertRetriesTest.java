@@ -115,7 +115,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "welds are sought among today's links", withExceptions = AssertionError.class)
     void aSecondRunAfterAnUnlinkJudgesNothingAnew() {
         graph.link(GOOD, HERS, BROWSER);
         graph.link(GOOD, ADA, HERS);
@@ -126,6 +125,44 @@ class RevertRetriesTest extends RevertStory {
         graph.decide(GOOD, Op.UNLINK, ADA, HERS);
 
         assertThat(revertFrom(from).rejudgedPairs()).isZero();
+    }
+
+    @Test
+    void norAfterThatOfAPairThatIsNewerThanTheRange() {
+        checkSecondRunAfter(Op.UNLINK, ADA, "card:1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the log does not say what a block has cut", withExceptions = AssertionError.class)
+    void norAfterABlock() {
+        checkSecondRunAfter(Op.BLOCK, ADA);
+    }
+
+    private void checkSecondRunAfter(Op op, String... named) {
+        long from = graph.link(BAD, HERS, "cookie:wrong");
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, HERS, BROWSER);
+        graph.link(GOOD, ADA, "card:1");
+        graph.link(GOOD, "card:1", BROWSER);
+        revertFrom(from);
+        graph.decide(GOOD, op, named);
+
+        assertThat(revertFrom(from).rejudgedPairs()).isZero();
+        assertThat(graph.together(HERS, "card:1")).isTrue();
+    }
+
+    @Test
+    void aWeldThatSomebodyHasUnlinkedExcusesNoOther() {
+        graph.link(GOOD, ADA, HERS, BROWSER);
+        graph.link(GOOD, EVE, "cookie:c2");
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, "cookie:c2");
+        graph.link(GOOD, EVE, BROWSER);
+        graph.decide(GOOD, Op.UNLINK, ADA, "cookie:c2");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
     }
 
     @Test
