@@ -40,6 +40,17 @@ nodes, with a clock 30 seconds fast: repair undid an acknowledged unlink. It als
 A wider margin only asks for a faster clock. A wrong merge is worse than a split, so the attempt was undone. [The recovery page](../docs/recovery.md#7-sending-events-again)
 says which events to leave out.
 
+**No fix is possible, even with right clocks.** A third model looked for any field that tells these two apart. Both start with a link at 1 that survives a recovery.
+
+| | Before the loss | After the recovery | The pair must be |
+|---|---|---|---|
+| Resent | The unlink dated 2 is acknowledged, and lost | A new link at 3, and then the unlink | Linked, as it would be without the loss |
+| Delayed | The unlink dated 2 waits in its sender's queue | The same two requests, at the same times | Retracted, since an unlink acts whatever its `ts` |
+
+All that differed was the log's lost tail. The `id`, `ts` and `sent_at` are equal, and so is the span of lost times. Holding the pair splits the first history too.
+A `block` and an `unblock` have the same twin. Only the sender knows that it once got an answer, and programs for 0.5.0 have no field in which to say so.
+`LookalikeEventsTest.anUnlinkOrBlockThatWaitedInAQueueDuringARecoveryActs` demands the second result for the events of the two tests that are expected to fail.
+
 ## A fast clock before an erasure
 
 She was seen at day 20 by a fast clock, and is erased on day 0. That link must change nothing when it comes again, and one of day 1 must count.

@@ -77,3 +77,13 @@ No second reader has tried to refute these:
 
 - `L E1` is reverted after `L E2` was held. E2 may be hers. Or the deploy sent her right email, and E2 gets a gift. The rules take the split, and do so for a card too.
 - Before `upgrade finalize`, replicas must equal those of 0.5.0, so no rule can be mended. On real nodes, a redelivery after 0.4.0 and a return after 0.2.0 are right once it has run. A cookie of 0.2.0 still expires late, as the first table says.
+
+A third model refuted the verdict "no twin" on the link that a suppressed filler had dropped. The floor says that some link was dropped, and not which.
+
+| Before `upgrade finalize` | After it | C must |
+|---|---|---|
+| `login:visitor C` at time 1 is dropped | That link is resent | Stay unknown, since a redelivery changes nothing |
+| `login:visitor D` at time 1 is dropped | `login:visitor C` at time 1 comes first, from an older file | Count, since a link leaves a filler out and links the rest |
+
+Release 0.5.0 stores the same bytes in both, once its log is trimmed: `LookalikeEventsTest.theFourthEditionKeptNoTraceOfWhichLinkASuppressedFillerDropped`. The rules serve the second.
+Serving the first would lose true links for good, while now a true link counts late.

@@ -42,7 +42,8 @@ final class FormerLinks {
 
     Stream<List<String>> standingAt(long position) {
         return spans.entrySet().stream()
-                .filter(each -> each.getValue().from() <= position && position < each.getValue().until())
+                .filter(each -> each.getValue().from() <= position
+                        && position < each.getValue().until())
                 .map(Map.Entry::getKey);
     }
 }

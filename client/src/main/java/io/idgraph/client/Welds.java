@@ -263,7 +263,8 @@ final class Welds {
     private void noteFormerLinks(LogEntry entry) {
         for (List<String> pair : entry.linked()) {
             // A cut pair returns unjudged.
-            boolean isSound = !neededOthers(entry, pair) && !entry.wereCut().contains(pair) && !plan.undoes(entry, pair);
+            boolean isSound =
+                    !neededOthers(entry, pair) && !entry.wereCut().contains(pair) && !plan.undoes(entry, pair);
             formerLinksOf(pair).forEach(former -> former.noteLink(names.of(pair), entry.position(), isSound));
         }
         for (LogEntry.Before cut : entry.op().equals("unlink") ? entry.before() : List.<LogEntry.Before>of()) {
@@ -348,7 +349,9 @@ final class Welds {
                 boolean neededOthers = link.isWithin()
                         || with.joins(name)
                         || (profile.introductions.contains(name) && !joinsLoginAndEmail(profile, name, without));
-                if (neededOthers && link.position() >= profile.firstWrong && !without.joinsWith(name, profile.formerLinks.standingAt(link.position()))) {
+                if (neededOthers
+                        && link.position() >= profile.firstWrong
+                        && !without.joinsWith(name, profile.formerLinks.standingAt(link.position()))) {
                     profile.welds.add(link);
                 } else if (link.isWithin() && link.position() >= profile.finalFrom) {
                     profile.welds.add(link);

@@ -134,6 +134,21 @@ class LookalikeEventsTest {
         assertThat(tenant.together(PAIR[0], PAIR[1])).isTrue();
     }
 
+    /** These are the very events of the two tests that are expected to fail after a loss, but nothing was lost. */
+    @Test
+    void anUnlinkOrBlockThatWaitedInAQueueDuringARecoveryActs() {
+        for (Op op : List.of(Op.UNLINK, Op.BLOCK)) {
+            tenant = new LocalTenant();
+            receive(NOW, link(NOW, PAIR));
+            tenant = recovered();
+            receive(NOW + 2, op == Op.UNLINK ? link(NOW + 2, PAIR) : event(Op.UNBLOCK, "u", NOW + 2, PAIR[1]));
+
+            receive(NOW + 3, op == Op.UNLINK ? event(op, "u", NOW + 1, PAIR) : event(op, "b", NOW + 1, PAIR[1]));
+
+            assertThat(tenant.together(PAIR[0], PAIR[1])).isFalse();
+        }
+    }
+
     @Test
     void aFastClockDuringASuppressionDoesNotOutlastIt() {
         Event fast = flagged(Flags.UNSURE, NOW + 20 * DAY, PAIR);
@@ -257,6 +272,21 @@ class LookalikeEventsTest {
     }
 
     /** Positions leap at every restore or recovery. */
+    /** So no later rule can tell its redelivery from the first delivery of another. */
+    @Test
+    void theFourthEditionKeptNoTraceOfWhichLinkASuppressedFillerDropped() {
+        assertThat(stateAfterDropOf("cookie:c")).isEqualTo(stateAfterDropOf("cookie:d"));
+    }
+
+    private static List<String> stateAfterDropOf(String browser) {
+        String filler = "login:visitor";
+        var old = new LocalTenant();
+        old.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
+        old.apply(new Event(Op.ERASE, "e", NOW, link(0, filler).identifiers(), Flags.SUPPRESS));
+        assertThat(old.status(link(NOW + 1, filler, browser))).isEqualTo(Status.ERASED);
+        return old.state();
+    }
+
     private LocalTenant recovered() {
         LocalTenant copy = tenant.restoredCopy();
         copy.home.skipTo(1L << 32, copy.home.lastId());
