@@ -26,3 +26,6 @@ only lists it as a held partner. Three scenarios of `thefts.txt` had forbidden t
   each merge that they forbade.
 - It says that an introduced email needs confirming before another login takes it. `ManyHeldPairsTest.aSplitThatAPartOvertakesStillHasAllItsPiecesRetried`
   had another login's card take one unconfirmed. Its pair is now confirmed, with the same demands, and the next test has the old events and forbids the merge.
+
+**Third fix.** That reader also found that a second phone in doubt still contested nothing, which only a caveat in the manual excused. It does now, so the fifth edition has no such exception left.
+The same part already followed from `P2 C` alone. A gift that names a second phone now has the cost above. See "So it does at a second phone that comes unconfirmed" in `weak-pairs.txt`.

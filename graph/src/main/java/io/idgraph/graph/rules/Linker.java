@@ -256,7 +256,7 @@ final class Linker {
     /** Links the pair, or holds it. */
     private Claim attempt(End a, End b, @Nullable Claim before, Claim claim, boolean released) {
         if (before != null) {
-            watch.noteNewTry(a, b, claim);
+            watch.noteNewTry(a, b);
         }
         Trial trial = new Trial(home.limits(), claim, a, b, !a.sharesProfileWith(b));
         if (home.limits().matchesHashes()

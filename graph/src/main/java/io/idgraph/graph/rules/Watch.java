@@ -42,7 +42,7 @@ final class Watch {
 
     /** Call before a new claim is tried. A pair counts only the first time that it stands. */
     void countPartners(End a, End b, boolean isFirst, Claim claim) {
-        boolean doubted = mayBeAGifts(a, b, claim);
+        boolean doubted = mayBeAGifts(claim);
         count(a, b.kind, isFirst, doubted);
         count(b, a.kind, isFirst, doubted);
     }
@@ -63,12 +63,11 @@ final class Watch {
         }
     }
 
-    /** Call before a held pair is tried again. One that passed as a gift's contests once it proves to be none. */
-    void noteNewTry(End a, End b, Claim claim) {
+    /** Call before a held pair is tried again. Earlier editions let one pass as a gift's. */
+    void noteNewTry(End a, End b) {
         if (isFifth()) {
-            boolean doubted = mayBeAGifts(a, b, claim);
-            contestIfOverlooked(a, b.kind, doubted);
-            contestIfOverlooked(b, a.kind, doubted);
+            contestIfOverlooked(a, b.kind);
+            contestIfOverlooked(b, a.kind);
         }
     }
 
@@ -134,17 +133,15 @@ final class Watch {
         return home.erasures().floorOf(end.array, end.offset) != null || new UsedBeforeExpiry(home).includes(end);
     }
 
-    /** Such a pair contests nothing. An email does from the fifth edition: it may be hers, and the introduced one a guest's. */
-    private boolean mayBeAGifts(End a, End b, Claim claim) {
-        boolean hasEmail = a.kind == Kind.EMAIL || b.kind == Kind.EMAIL;
-        return claim.is(LinkFlags.DOUBTED)
-                && !(isFifth() && (hasEmail || claim.is(LinkFlags.CONFIRMED) || a.sharesProfileWith(b)));
+    /** Such a pair contests from the fifth edition: its email or phone may be hers, and the introduced email a guest's. */
+    private boolean mayBeAGifts(Claim claim) {
+        return claim.is(LinkFlags.DOUBTED) && !isFifth();
     }
 
-    private void contestIfOverlooked(End end, Kind partner, boolean doubted) {
+    private void contestIfOverlooked(End end, Kind partner) {
         if (partner.isPersonal()
                 && !History.is(end.history(), History.CONTESTED)
-                && isContested(end, end.history(), partner, doubted)) {
+                && isContested(end, end.history(), partner, false)) {
             count(end, partner, false, false);
         }
     }

@@ -229,12 +229,10 @@ final class Claims {
         repair.suspect(claim);
     }
 
-    private void contest(Member end, Member partner, boolean mayBeAGift) {
+    private void contest(Member end, Member partner) {
         if (!end.contested
                 && (partner.isLoginOrEmail() || partner.is("phone"))
-                && ((end.everPairedWith(partner.kind) > 1 && !mayBeAGift)
-                        || floors.has(end.key)
-                        || usedBeforeExpiry.contains(end.key))
+                && (end.everPairedWith(partner.kind) > 1 || floors.has(end.key) || usedBeforeExpiry.contains(end.key))
                 && end.level(holds.policy()) != Level.STRONG) {
             end.contested = true;
             repair.suspect(end);
@@ -242,12 +240,8 @@ final class Claims {
     }
 
     private void attempt(Claim claim, boolean released) {
-        boolean mayBeAGift = claim.doubted
-                && !claim.confirmed
-                && claim.isApart()
-                && claim.ends().stream().noneMatch(end -> end.is("email"));
-        contest(claim.first, claim.second, mayBeAGift);
-        contest(claim.second, claim.first, mayBeAGift);
+        contest(claim.first, claim.second);
+        contest(claim.second, claim.first);
         HoldReason reason = blocks.hasAnEndOf(claim) ? HoldReason.BLOCKED : holds.barrier(claim);
         if (reason == null && !released) {
             reason = holds.objection(claim);
