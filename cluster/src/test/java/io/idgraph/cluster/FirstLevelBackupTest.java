@@ -3,7 +3,9 @@ package io.idgraph.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.Quota;
@@ -13,12 +15,14 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cold backup from before an upgrade was finalized is restored beside an archive from after that. */
 class FirstLevelBackupTest {
@@ -124,17 +128,45 @@ class FirstLevelBackupTest {
     @ValueSource(booleans = {false, true})
     void suchARestoreNeedsConsentAndHasTheLaterErasures(boolean isSnapshotTaken) {
         goBack(isSnapshotTaken);
-        RestoreFixture other = archive.elsewhere(new TestCluster(
-                2, TestCluster.TINY, _ -> 4L << 30, 3, _ -> 1, _ -> new Levels(Levels.FIRST, Levels.FIRST)));
+        RestoreFixture other = elsewhereAtFirstLevel();
         RestoreRequest request = RestoreFixture.one("shop", null, 0);
 
-        assertThat(other.failureOf(request)).contains("finalize");
+        assertThat(other.failureOf(request)).contains("finalize", isSnapshotTaken ? "level" : "erasures");
         TenantEntry restored = other.restore(ArchiveScenes.withYes(request));
 
         assertThat(other.export(restored))
                 .flatMap(ProfileView::members)
                 .map(Object::toString)
                 .containsExactly("login:bob");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the later rules know whom an erasure took", withExceptions = AssertionError.class)
+    void evenThoseThatOnlyTheLogHas() {
+        goBack(false);
+        RestoreFixture other = elsewhereAtFirstLevel();
+        ArchiveScenes.objects(other, "/removals/").forEach(other.store()::lose);
+
+        TenantEntry restored = other.restore(ArchiveScenes.withYes(RestoreFixture.one("shop", null, 0)));
+
+        assertThat(other.export(restored)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first level's reply has no place for them", withExceptions = AssertionError.class)
+    void andItsAcceptedLossesAreReported() {
+        var result = new RestoreProgress.Result(
+                "shop", RestoreProgress.Status.RESTORED, 1, 0, false, null, List.of(Editions.REST_IS_LATER));
+        var progress = new RestoreProgress(true, 1, null, List.of(result));
+
+        assertThat(RestoreProgress.read(
+                        progress.writeTo(new ByteWriter(), Levels.FIRST).reader()))
+                .isEqualTo(progress);
+    }
+
+    private RestoreFixture elsewhereAtFirstLevel() {
+        return archive.elsewhere(new TestCluster(
+                2, TestCluster.TINY, _ -> 4L << 30, 3, _ -> 1, _ -> new Levels(Levels.FIRST, Levels.FIRST)));
     }
 
     private void upgrade() {

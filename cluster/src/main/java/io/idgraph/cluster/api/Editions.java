@@ -16,7 +16,8 @@ public final class Editions {
 
     /** Why a recovery or restore leaves out the end of an archived tenant. */
     public static final String REST_IS_LATER =
-            "the rest was archived at a later level, and comes back only if you run idgraph upgrade finalize first";
+            "the rest was archived at a later level, and comes back only if you run idgraph upgrade finalize first"
+                    + " (without that, the erasures of its last 15 seconds must be sent again)";
 
     private Editions() {}
 
