@@ -244,10 +244,7 @@ final class Follower {
                 results.add(call.get());
             } catch (RuntimeException | Error e) {
                 results.add(() -> {
-                    if (!(e instanceof IdgraphException failure
-                            && (failure.isTemporary()
-                                    || failure.status() >= 500
-                                    || failure.code().equals("bad_answer")))) {
+                    if (!(e instanceof IdgraphException failure && mayPass(failure))) {
                         throw e;
                     }
                     onTrouble.accept(String.valueOf(e.getMessage()));
@@ -255,6 +252,10 @@ final class Follower {
                 });
             }
         });
+    }
+
+    static boolean mayPass(IdgraphException failure) {
+        return failure.isTemporary() || failure.status() >= 500 || failure.code().equals("bad_answer");
     }
 
     private void after(Duration pause, Runnable task) {

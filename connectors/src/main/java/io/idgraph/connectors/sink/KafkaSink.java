@@ -1,5 +1,6 @@
 package io.idgraph.connectors.sink;
 
+import io.idgraph.client.IdgraphException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.IdgraphClient;
@@ -61,7 +62,7 @@ public final class KafkaSink {
 
     /** Runs until it is stopped, and tells how many changes each commit has published. */
     public void run(LongConsumer onCommit) throws InterruptedException {
-        client.tenantNames(); // A sink with a wrong key or address must not displace one that works.
+        awaitCluster();
         KafkaSettings.allowOAuthEndpointOf(settings.properties());
         while (!isStopped) {
             try (var topics = new SinkTopics(settings);
@@ -81,6 +82,22 @@ public final class KafkaSink {
     /** Any thread. */
     public void stop() {
         isStopped = true;
+    }
+
+    /** A sink with a wrong key or address must not displace one that works. */
+    private void awaitCluster() throws InterruptedException {
+        while (!isStopped) {
+            try {
+                client.tenantNames();
+                return;
+            } catch (IdgraphException failure) {
+                if (!Follower.mayPass(failure)) {
+                    throw failure;
+                }
+                onTrouble.accept(String.valueOf(failure.getMessage()));
+                Thread.sleep(PAUSE_AFTER_FAILURE);
+            }
+        }
     }
 
     private void resume(SinkTopics topics, Transactions out, LongConsumer onCommit) throws InterruptedException {
