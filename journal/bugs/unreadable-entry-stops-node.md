@@ -10,3 +10,12 @@
   - Stopping only its shard. That shard could write no checkpoint, so it would pin the node's shared log until the disk filled, and stop the others later and less plainly.
 - **Still open:** such an entry of the control group stops its three nodes. Without it their catalogs would lack a change that may be a revocation. `WrongEntryTest.norDoesOneOfTheControlGroup` is expected to fail.
 - **Tests:** `WrongEntryTest.anEntryThatNamesNoTenantStopsNoNode` and `itsShardsTenantsCanBeRecoveredAndTheOthersServe`.
+
+## The planner
+
+- **Found by** a model that logged changes which a faulty leader might make.
+- **It showed** as a stopped control leader, once a tenant was wanted on a shard that does not exist.
+- **Cause:** the planner's exception was thrown again on the loop, though it works only on copies.
+- **Fix:** the leader reports it, lists `planner_failed` and plans again after 5 seconds.
+- **Cost:** nothing is rebuilt or moved meanwhile. After a failed commit, the next round may wait half a second.
+- **Test:** `LeadersBugsTest`. Its case of an entry that can be read but not applied is expected to fail, since the catalog may be half changed.

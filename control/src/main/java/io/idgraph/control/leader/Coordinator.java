@@ -1,5 +1,7 @@
 package io.idgraph.control.leader;
 
+import java.util.Optional;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
@@ -45,6 +47,9 @@ public final class Coordinator {
     private static final Problem KEYS_SUSPENDED = new Problem(
             "keys_suspended",
             "the tenants' keys get 503, since the cluster was restored and may have forgotten revocations, erasures and deletions. Repeat those, then run: idgraph keys resume");
+    private static final Problem PLANNER_FAILED = new Problem(
+            "planner_failed",
+            "a bug keeps the control leader from planning, so no replica is rebuilt or moved. Its log has the exception");
 
     private final Loop loop;
     private final ControlSettings settings;
@@ -64,6 +69,7 @@ public final class Coordinator {
     private boolean hurried;
     private boolean stopped;
     private long nextBalance;
+    private long nextPlan = Long.MIN_VALUE;
     private List<Problem> problems = List.of();
     private final WaitingRequests requests = new WaitingRequests();
 
@@ -271,7 +277,7 @@ public final class Coordinator {
             }
         }
         long now = loop.millis();
-        if (reports.awaitsFirstLoads(now)) {
+        if (now < nextPlan || reports.awaitsFirstLoads(now)) {
             return List.of();
         }
         Observations heard = reports.observeShards(now);
@@ -300,7 +306,7 @@ public final class Coordinator {
         nextBalance = now + settings.balanceMillis();
         handovers.clear();
         boolean measuresEffort = loop.cpuNanos() > 0;
-        if (measuresEffort && balances.standsFor(version, outline, now) && balances.standsForLoads(outline)) {
+        if (measuresEffort && !problems.contains(PLANNER_FAILED) && balances.standsFor(version, outline, now) && balances.standsForLoads(outline)) {
             return;
         }
         planAside(outline, (known, seen) -> Planner.repairOrBalance(known, seen, settings), plan -> {
@@ -321,14 +327,23 @@ public final class Coordinator {
         Supplier<Observations> observed = reports.observeLater(loop.millis());
         homes = null;
         planning = true;
-        CompletableFuture<T> planned = loop.aside(() -> {
-            Observations seen = observed.get().with(outline.delays());
-            return planner.apply(image.excerpt(tenant -> Planner.needs(tenant, seen)), seen);
+        // It works on copies, so its failure harms nothing. Stopping would only pass that on to the next leader.
+        CompletableFuture<Optional<T>> planned = loop.aside(() -> {
+            try {
+                Observations seen = observed.get().with(outline.delays());
+                return Optional.of(planner.apply(image.excerpt(tenant -> Planner.needs(tenant, seen)), seen));
+            } catch (RuntimeException bug) {
+                InternalErrors.report(bug);
+                return Optional.empty();
+            }
         });
         Futures.onSuccess(planned, plan -> {
             planning = false;
-            if (isLeading() && reports.unrecorded(loop.millis()).isEmpty()) {
-                then.accept(plan);
+            if (plan.isEmpty()) {
+                problems = List.of(PLANNER_FAILED);
+                nextPlan = loop.millis() + settings.balanceMillis();
+            } else if (isLeading() && reports.unrecorded(loop.millis()).isEmpty()) {
+                then.accept(plan.get());
             }
         });
     }
@@ -342,9 +357,12 @@ public final class Coordinator {
 
     private void await(CompletableFuture<Void> step) {
         committing = true;
-        Futures.whenDone(step, (_, _) -> {
+        Futures.whenDone(step, (_, failure) -> {
             committing = false;
-            hurry();
+            // A refused entry would be made again at once.
+            if (failure == null) {
+                hurry();
+            }
         });
     }
 }
