@@ -8,7 +8,8 @@
 - **Rejected:**
   - Skipping the entry. It names no tenant to set aside, and a replica cannot know that the others fail too. One of a later release would run it, and they would answer differently.
   - Stopping only its shard. That shard could write no checkpoint, so it would pin the node's shared log until the disk filled, and stop the others later and less plainly.
-- **Still open:** such an entry of the control group stops its three nodes. Without it their catalogs would lack a change that may be a revocation. `WrongEntryTest.norDoesOneOfTheControlGroup` is expected to fail.
+- **The control group** cannot skip such an entry, since it may be a revocation. So its leader reads each entry before it proposes it, and the proposal fails if that throws
+  (`WrongEntryTest.norDoesOneOfTheControlGroup`). It costs one more parse. The entry of a leader that runs 0.5.0 is not checked.
 - **Tests:** `WrongEntryTest.anEntryThatNamesNoTenantStopsNoNode` and `itsShardsTenantsCanBeRecoveredAndTheOthersServe`.
 
 ## The planner

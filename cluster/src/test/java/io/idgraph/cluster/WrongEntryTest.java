@@ -61,7 +61,6 @@ class WrongEntryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no directory is left that could be set aside", withExceptions = AssertionError.class)
     void norDoesOneOfTheControlGroup() {
         String leader = cluster.world
                 .await(cluster.administration("n0").cluster(), 5_000)

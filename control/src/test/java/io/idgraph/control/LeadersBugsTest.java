@@ -3,9 +3,13 @@ package io.idgraph.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.replication.Group;
 import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -13,6 +17,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Every control leader has the same bugs, so one that stops its node stops three. */
 class LeadersBugsTest {
     private final BareCluster cluster = new BareCluster(1).up(4);
+
+    @Test
+    void anUnreadableEntryIsRefusedAndTheGroupGoesOn() {
+        Group leader = cluster.replicas(cluster.ask("n0", Administration::cluster).controlLeader())
+                .group(ShardEntry.CONTROL_GROUP);
+
+        assertThat(leader.propose(new ByteWriter().u8(4).varint(1).u8(127).toBytes())).isCompletedExceptionally();
+
+        assertThat(cluster.ensureTenant("n0", "t", 1).name()).isEqualTo("t");
+    }
 
     @Test
     void aPlannerThatThrowsIsListedUntilItWorksAgain() {

@@ -8,6 +8,9 @@ public interface StateMachine {
     @Nullable
     Object apply(byte[] entry);
 
+    /** Throws if {@link #apply} could not read the entry, whose proposal then fails. It changes nothing. */
+    default void checkReadable(byte[] entry) {}
+
     /**
      * Whether new entries must wait for a second round of syncs, so that none counts which a lost history may have
      * replaced. Once true, it stays so.

@@ -80,6 +80,11 @@ public final class ControlMachine implements StateMachine {
     }
 
     @Override
+    public void checkReadable(byte[] entry) {
+        var _ = changesIn(entry);
+    }
+
+    @Override
     public @Nullable Object apply(byte[] entry) {
         for (Change change : changesIn(entry)) {
             catalog.apply(change);

@@ -1,5 +1,6 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.replication.log.GroupStore;
@@ -10,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A replica as its users see it. No call here runs Raft or the state machine, so all are safe from any callback. */
+/** A replica as its users see it. No call here runs Raft or changes the machine, so all are safe from any callback. */
 final class ReplicaGroup implements Group {
     private static final long CAUGHT_UP_MILLIS = 8_000;
 
@@ -68,9 +69,18 @@ final class ReplicaGroup implements Group {
             throw new IllegalArgumentException("an entry of " + entry.length + " bytes is too large");
         }
         Leadership leadership = replica.openLeadership();
-        return leadership == null
-                ? CompletableFuture.failedFuture(new NotLeaderException())
-                : leadership.propose(entry);
+        if (leadership == null) {
+            return CompletableFuture.failedFuture(new NotLeaderException());
+        }
+        StateMachine machine = replica.committedState();
+        try {
+            if (machine != null) {
+                machine.checkReadable(entry);
+            }
+        } catch (RuntimeException bug) {
+            return CompletableFuture.failedFuture(new IllegalStateException("an unreadable entry was proposed", bug));
+        }
+        return leadership.propose(entry);
     }
 
     @Override
