@@ -211,6 +211,7 @@ public final class Node {
         comparisons.start();
         control.reportProblems(comparisons::problems);
         control.reportMemory(capacity::memory);
+        control.reportProblems(capacity::problems);
         control.reportProblems(setAside::problems);
 
         var restores = new Restores(homes, archives, scratch, this::service, self.id());

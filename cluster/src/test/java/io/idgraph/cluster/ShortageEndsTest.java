@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShortageEndsTest {
     private static final long MEMORY_BYTES = 20 << 20;
@@ -69,6 +71,44 @@ class ShortageEndsTest {
         }
     }
 
+    @Test
+    void disksThatAreTooFullForLinksAreNamedUntilTheyHaveRoom() {
+        cluster.nodeMachines().forEach(machine -> machine.drive().fill(200 << 20));
+        cluster.world.runFor(5_000);
+        assertThat(nodesListedFor("disk_low")).containsExactly("n0", "n1", "n2");
+
+        cluster.nodeMachines().forEach(machine -> machine.drive().makeRoom());
+        cluster.world.runFor(5_000);
+        assertThat(nodesListedFor("disk_low")).isEmpty();
+    }
+
+    @Test
+    void threeFullNodesAreNamedUntilNewOnesHaveMadeRoom() {
+        List<TenantEntry> tenants =
+                Stream.of("a", "b", "c").map(name -> cluster.put(name, 1)).toList();
+        fill(tenants);
+        takeLastRoom(tenants.getFirst());
+        cluster.world.runFor(2_000);
+        assertThat(nodesListedFor("memory_full")).containsExactly("n0", "n1", "n2");
+
+        addNodes("n3", "n4");
+
+        assertThat(nodesListedFor("memory_full")).isEmpty();
+        assertThat(tenants).allMatch(tenant -> writeLinks(tenant, -1) == null);
+    }
+
+    @Test
+    @ExpectedToFail(value = "one of four nodes keeps three of the nine replicas", withExceptions = AssertionError.class)
+    void aFourthNodeMakesRoomForThreeEqualTenants() {
+        List<TenantEntry> tenants =
+                Stream.of("a", "b", "c").map(name -> cluster.put(name, 1)).toList();
+        fill(tenants);
+
+        addNodes("n3");
+
+        assertThat(tenants).allMatch(tenant -> writeLinks(tenant, -1) == null);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void aFullTenantIsSweptSoonAfterItsCookiesFallDue(int partitions) {
@@ -88,6 +128,43 @@ class ShortageEndsTest {
         }
     }
 
+    @Test
+    void aReplicaMovesOffDisksThatAreShort() {
+        assertThat(movesReplicaWithFreeBytes(200 << 20)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a replica is sent from a new checkpoint on its disk",
+            withExceptions = AssertionError.class)
+    void andOffThoseWithNoRoomForACheckpoint() {
+        assertThat(movesReplicaWithFreeBytes(100 << 20)).isTrue();
+    }
+
+    private boolean movesReplicaWithFreeBytes(long bytes) {
+        TenantEntry tenant = cluster.put("shop", 1);
+        fill(List.of(tenant));
+        cluster.nodeMachines().forEach(machine -> machine.drive().fill(bytes));
+        addNodes("n3");
+        cluster.world.await(cluster.administration("n0").decommission("n2"), 10_000);
+        return cluster.world.runUntil(() -> cluster.node("n2").replicas().group(tenant.home()) == null, 120_000);
+    }
+
+    private void addNodes(String... nodes) {
+        for (String node : nodes) {
+            cluster.world.addMachine(node);
+            cluster.start(node);
+        }
+        cluster.world.runFor(120_000);
+    }
+
+    private List<String> nodesListedFor(String kind) {
+        return cluster.world.await(cluster.administration("n0").cluster(), 5_000).problems().stream()
+                .filter(listed -> listed.problem().kind().equals(kind))
+                .map(ClusterView.NodeProblem::node)
+                .toList();
+    }
+
     private void fill(List<TenantEntry> tenants) {
         for (int round = 0, refused = 0; refused < tenants.size(); round++) {
             refused = 0;
@@ -98,9 +175,20 @@ class ShortageEndsTest {
         }
     }
 
+    /** Long identifiers are refused a little earlier, with advice of their own. */
+    private void takeLastRoom(TenantEntry tenant) {
+        for (int round = 0; writeLinks(tenant, round, 100) == null; round++) {
+            cluster.world.runFor(300);
+        }
+    }
+
     private Failure writeLinks(TenantEntry tenant, int round) {
+        return writeLinks(tenant, round, 470);
+    }
+
+    private Failure writeLinks(TenantEntry tenant, int round, int padding) {
         var batch = EventBatch.of(IntStream.range(0, 100)
-                .mapToObj(i -> "cookie:" + round + "-" + i + "~".repeat(470))
+                .mapToObj(i -> "cookie:" + round + "-" + i + "~".repeat(padding))
                 .map(cookie -> link(ts, cookie + "a", cookie + "b"))
                 .toList());
         return cluster.failureOf("n0", service -> service.write(tenant, "", batch));

@@ -67,6 +67,29 @@ class FailedDiskTest {
         awaitProblem("disk_full");
     }
 
+    @Test
+    void soIsOneThatFailsNowAndThenUntilItWorks() {
+        drive.failSyncs(0.1);
+        for (int i = 0; i < 100; i++) {
+            cluster.ensureTenant("n0", "shop" + i, 1);
+            cluster.world.runFor(200);
+        }
+        awaitProblem("disk_flaky");
+
+        drive.mend();
+        cluster.awaitView("n0", 35_000, view -> view.problems().isEmpty());
+    }
+
+    @Test
+    void nobodyIsToldToEmptyTwoFailedDisks() {
+        drive.failSyncs(1);
+        cluster.world.machine("n1").drive().failSyncs(1);
+        cluster.world.runFor(60_000);
+
+        assertThat(cluster.problemsOf("n2")).contains("disk_failed", "empty one only if every other node is up");
+        assertThat(cluster.problemsOf("n0")).contains("stalled_shard", "or repair their disks");
+    }
+
     private void awaitProblem(String kind) {
         cluster.awaitView(
                 "n0",

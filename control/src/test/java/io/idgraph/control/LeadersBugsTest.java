@@ -20,10 +20,12 @@ class LeadersBugsTest {
 
     @Test
     void anUnreadableEntryIsRefusedAndTheGroupGoesOn() {
-        Group leader = cluster.replicas(cluster.ask("n0", Administration::cluster).controlLeader())
+        Group leader = cluster.replicas(
+                        cluster.ask("n0", Administration::cluster).controlLeader())
                 .group(ShardEntry.CONTROL_GROUP);
 
-        assertThat(leader.propose(new ByteWriter().u8(4).varint(1).u8(127).toBytes())).isCompletedExceptionally();
+        assertThat(leader.propose(new ByteWriter().u8(4).varint(1).u8(127).toBytes()))
+                .isCompletedExceptionally();
 
         assertThat(cluster.ensureTenant("n0", "t", 1).name()).isEqualTo("t");
     }

@@ -108,6 +108,9 @@ public interface Replicas {
     /** Whether the log has taken no write for seconds, through errors or a sync that hangs. */
     boolean hasFailedDisk();
 
+    /** Whether writes to the log have lately failed more than once, even if each was saved in the end. */
+    boolean hasFlakyDisk();
+
     /** Whether only the reserve is left. */
     boolean hasFullDisk();
 

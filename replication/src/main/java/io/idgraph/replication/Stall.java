@@ -63,7 +63,8 @@ public record Stall(
                 : "run " + accept;
         return switch (cause) {
             case ABSENT_NODES ->
-                "too few of its nodes answer. " + start + ", with an empty directory if the disk is lost";
+                "too few of its nodes answer. " + start
+                        + ", or repair their disks if they run and report disk_failed. Use an empty directory only for a disk that is lost for good";
             case UNPROVEN_DISKS ->
                 "%s rebooted, and cannot rule out an old disk alone. %s; or, if no disk was restored, run idgraph vouch %s"
                         .formatted(String.join(", ", unproven), start, String.join(" ", unproven));

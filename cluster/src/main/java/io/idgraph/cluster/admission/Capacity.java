@@ -11,6 +11,7 @@ import io.idgraph.control.api.NodeMemory;
 import io.idgraph.graph.event.EventWeight;
 import io.idgraph.graph.profile.Weighing;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.rpc.Calls;
@@ -39,6 +40,10 @@ import org.jspecify.annotations.Nullable;
 public final class Capacity {
     private static final long CHECK_MILLIS = 250;
     private static final int DISKS_TO_STOP = 2;
+    private static final Problem MEMORY_FULL = new Problem(
+            "memory_full",
+            "its memory or heap is full, so links get 429, beginning with its largest tenant's. Add nodes until this ends, or raise"
+                    + " --memory and -Xmx. Raise those for profiles of over 1,024 members, or tens of thousands of tenants on a node");
 
     private final String self;
     private final Loop loop;
@@ -144,6 +149,10 @@ public final class Capacity {
                 context.settings().heapBytesMax());
     }
 
+    public List<Problem> problems() {
+        return leastForLinks <= 0 ? List.of(MEMORY_FULL) : List.of();
+    }
+
     /** A fifth of the memory is left for the heap, buffers and writes under way. */
     static long tableBytesMax(long memoryBytes) {
         return memoryBytes / 5 * 4;
@@ -208,7 +217,7 @@ public final class Capacity {
     public static ServiceException outOfRoom() {
         return new ServiceException(
                 Failure.OVERLOADED,
-                "a shard of this tenant is out of memory or disk; add nodes, or raise --memory and -Xmx if it has profiles of over 1,024 members, or a node has tens of thousands of tenants");
+                "a shard of this tenant is out of memory or disk, or its disks fail; idgraph status names the nodes and the remedy");
     }
 
     private Room room(int shard, int tenant, List<String> ignoredNodes) {

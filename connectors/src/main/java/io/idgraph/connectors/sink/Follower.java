@@ -255,7 +255,9 @@ final class Follower {
     }
 
     static boolean mayPass(IdgraphException failure) {
-        return failure.isTemporary() || failure.status() >= 500 || failure.code().equals("bad_answer");
+        return failure.isTemporary()
+                || failure.status() >= 500
+                || failure.code().equals("bad_answer");
     }
 
     private void after(Duration pause, Runnable task) {

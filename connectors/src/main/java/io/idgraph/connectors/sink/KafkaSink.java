@@ -1,9 +1,9 @@
 package io.idgraph.connectors.sink;
 
-import io.idgraph.client.IdgraphException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.IdgraphException;
 import io.idgraph.connectors.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -37,7 +37,10 @@ class SinkStartTest {
             exchange.close();
         });
         node.start();
-        IdgraphClient client = IdgraphClient.builder(List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort())), "key")
+        IdgraphClient client = IdgraphClient.builder(
+                        List.of(URI.create(
+                                "http://127.0.0.1:" + node.getAddress().getPort())),
+                        "key")
                 .routeToLeaders(false)
                 .retryFor(Duration.ZERO)
                 .build();

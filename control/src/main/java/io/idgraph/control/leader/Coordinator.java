@@ -1,7 +1,5 @@
 package io.idgraph.control.leader;
 
-import java.util.Optional;
-import io.idgraph.platform.InternalErrors;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
@@ -16,6 +14,7 @@ import io.idgraph.control.placement.LeaderTransfer;
 import io.idgraph.control.placement.MoveWatch;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.control.placement.Planner;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Counters;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -306,7 +306,10 @@ public final class Coordinator {
         nextBalance = now + settings.balanceMillis();
         handovers.clear();
         boolean measuresEffort = loop.cpuNanos() > 0;
-        if (measuresEffort && !problems.contains(PLANNER_FAILED) && balances.standsFor(version, outline, now) && balances.standsForLoads(outline)) {
+        if (measuresEffort
+                && !problems.contains(PLANNER_FAILED)
+                && balances.standsFor(version, outline, now)
+                && balances.standsForLoads(outline)) {
             return;
         }
         planAside(outline, (known, seen) -> Planner.repairOrBalance(known, seen, settings), plan -> {

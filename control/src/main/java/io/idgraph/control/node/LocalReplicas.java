@@ -85,16 +85,7 @@ public final class LocalReplicas {
     }
 
     List<Problem> problems() {
-        if (hasFailedDisk()) {
-            return List.of(new Problem(
-                    Report.DISK_FAILED,
-                    "its disk fails or hangs, so it saves nothing. Repair the disk, or start the node on an empty one."
-                            + " After --rebuild-after it counts as down, and other nodes get its replicas"));
-        }
-        return replicas.hasFullDisk()
-                ? List.of(new Problem(
-                        "disk_full", "its disk is full, so it saves nothing. Free some space, or enlarge the disk"))
-                : List.of();
+        return DiskProblems.of(replicas);
     }
 
     boolean isLoading() {

@@ -94,11 +94,15 @@ final class Obstacles {
                 .filter(host -> host.isFirstLoop() && host.shareHeld() > Fill.TIGHT.share && host.isAbove(Fill.TIGHT))
                 .map(Host::id)
                 .toList();
-        if (!full.isEmpty() && layout.sizing.hasSpareNodes() && layout.changes.isEmpty()) {
+        if (!full.isEmpty() && layout.changes.isEmpty()) {
+            boolean hasZones =
+                    cell.members().stream().anyMatch(host -> !host.zone().isEmpty());
             add(
                     NO_ROOM,
-                    "the memory or the heap of %s is nearly full, and no other node has room for what they hold without giving up a zone. Add a node in their zone, or raise their --memory or -Xmx. Only -Xmx helps with profiles of over 1,024 members, which stay together"
-                            .formatted(full));
+                    "the memory or the heap of %s is nearly full, and no other node has room for what they hold%s, or raise their --memory or -Xmx. Only -Xmx helps with profiles of over 1,024 members, which stay together"
+                            .formatted(
+                                    full,
+                                    hasZones ? " without giving up a zone. Add a node in their zone" : ". Add a node"));
         }
     }
 

@@ -69,6 +69,16 @@ class RoomTest {
     }
 
     @Test
+    void threeNodesOfOneLoopAreListedWhenNearlyFull() {
+        cluster.addNodes(3, 1).settle();
+        fill(3, 0.22);
+
+        cluster.settle();
+
+        assertThat(cluster.problems().toString()).contains("[n0, n1, n2] is nearly full", "Add a node");
+    }
+
+    @Test
     void aTenantThatFillsThreeNodesIsSpreadAsSoonAsThatMakesRoom() {
         cluster.spreadGrowth = 1.5;
         cluster.addNodes(3, 1).settle();
@@ -77,7 +87,8 @@ class RoomTest {
         cluster.addNodes(1, 1).settle();
         assertThat(fullest()).isLessThanOrEqualTo(0.64);
         assertThat(cluster.problems().toString())
-                .contains("nearly full", "Add a node", "Only -Xmx helps with profiles");
+                .contains("nearly full", "Add a node", "Only -Xmx helps with profiles")
+                .doesNotContain("zone");
 
         cluster.addNodes(1, 1).settle();
         assertThat(fullest()).isLessThan(0.6);

@@ -62,6 +62,8 @@ public final class SharedLog {
     private boolean crowded;
     private boolean watchesRiders;
     private long flushedAtMillis;
+    private long failedAtMillis = Long.MIN_VALUE;
+    private long failedBeforeMillis = Long.MIN_VALUE;
 
     /** The callback writes every state record into each new segment, so that older segments can be deleted. */
     SharedLog(
@@ -105,6 +107,11 @@ public final class SharedLog {
     /** Whether the last attempt to write failed. */
     public boolean isFailing() {
         return failing;
+    }
+
+    /** Whether two different writes have begun to fail since then. */
+    public boolean hasFailedTwiceSince(long millis) {
+        return failedBeforeMillis >= millis;
     }
 
     /** How long syncs have lately taken, or the age of one that has already taken longer than a heartbeat. */
@@ -255,6 +262,8 @@ public final class SharedLog {
     private void retry(Batch batch, boolean startsSegment, @Nullable Throwable failure) {
         if (!failing) {
             LOG.warn("Cannot write the log, so this node acknowledges nothing: {}", IoSteps.describe(failure));
+            failedBeforeMillis = failedAtMillis;
+            failedAtMillis = loop.millis();
         }
         failing = true;
         if (draft != null) {

@@ -1,8 +1,8 @@
 package io.idgraph.replication.replica;
 
-import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Membership;
 import java.util.List;

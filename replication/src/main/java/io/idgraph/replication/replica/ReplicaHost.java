@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** All of one node's replicas: routes their messages, gives them a heartbeat, and lets them checkpoint in turn. */
 public final class ReplicaHost implements Replicas {
     private static final long FAILED_DISK_MILLIS = 10_000;
+    private static final long FLAKY_DISK_MILLIS = 30_000;
 
     private final NodeContext context;
     private final NodeStore store;
@@ -257,6 +258,11 @@ public final class ReplicaHost implements Replicas {
     @Override
     public boolean hasFailedDisk() {
         return store.log().stuckMillis() >= FAILED_DISK_MILLIS;
+    }
+
+    @Override
+    public boolean hasFlakyDisk() {
+        return store.log().hasFailedTwiceSince(context.now() - FLAKY_DISK_MILLIS);
     }
 
     @Override
