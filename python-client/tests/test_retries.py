@@ -33,6 +33,14 @@ def test_retry_after_is_obeyed(stubs: Stubs, clock: Clock, reply: Reply) -> None
     assert (stub.seen[0].path, stub.seen[0].body) == (stub.seen[1].path, stub.seen[1].body)
 
 
+@pytest.mark.parametrize(("reply", "status"), [(error(503, "unavailable"), 503), (error(429, "overloaded"), 429)])
+def test_events_fail_as_refused_only_if_no_attempt_may_have_saved_them(stubs: Stubs, reply: Reply, status: int) -> None:
+    stub = stubs(first(reply, then=lambda _: error(429, "overloaded", 100)))
+    with pytest.raises(SendError) as raised:
+        Client(stub.url, "key").tenant("shop").send([link(1)])
+    assert raised.value.status == status
+
+
 def test_links_are_dated_by_a_time_that_is_kept_for_a_while(stubs: Stubs, clock: Clock) -> None:
     stub = stubs(saved)
     shop = Client(stub.url, "key").tenant("shop")

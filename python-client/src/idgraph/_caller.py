@@ -70,6 +70,15 @@ def _transfer(request: Request[T], seconds: float) -> float:
     return min(len(request.body) // SLOWEST_BYTES_PER_SECOND, seconds)
 
 
+def _may_have_saved(kind: Kind, failure: IdgraphError) -> bool:
+    return kind in (Kind.LINKS, Kind.DECISIONS) and (may_still_arrive(failure) or failure.code == "unavailable")
+
+
+def _in_doubt(doubtful: IdgraphError, refusal: IdgraphError) -> IdgraphError:
+    """The refusal alone would say that nothing was saved."""
+    return replace(doubtful, message=f"{doubtful.message}; other attempts were refused: {refusal.message}")
+
+
 class Caller:
     def __init__(self, router: Router, timeout: float, retry_for: float) -> None:
         self.router = router
@@ -107,7 +116,7 @@ class Caller:
         backoff = FIRST_BACKOFF_SECONDS
         upload = 0
         blamed = set(call.blamed)
-        reported = None
+        reported = doubtful = None
         while True:
             nodes = self.router.ranked(call.way(self.router.routes()), blamed)
             seconds = max(0.001, min(min(patience, self.timeout) + upload, deadline - monotonic()))
@@ -124,6 +133,7 @@ class Caller:
             # What one node said tells more than another's silence.
             if reported is None or failure.status != NO_ANSWER:
                 reported = failure
+            doubtful = failure if _may_have_saved(call.kind, failure) else doubtful
             # Only now, so that the first node that falls silent is left soon.
             if failure.code == "no_answer" or failure.status == 408:
                 upload = len(call.request.body) // SLOWEST_BYTES_PER_SECOND
@@ -135,7 +145,7 @@ class Caller:
                 blamed = set() if has_tried_all else blamed | {nodes[0]}
                 pause = 0 if call.kind is Kind.LOOKUP and not has_tried_all else pause
             if monotonic() + pause >= deadline:
-                raise reported
+                raise _in_doubt(doubtful, reported) if doubtful and reported.status in (408, 429) else reported
             sleep(pause)
 
     def _attempt_links(self, node: str, request: Request[T], seconds: float) -> Answer[T]:

@@ -108,6 +108,7 @@ final class Caller {
 
     private <T> T repeat(RoutedCall<T> call, Doubt doubt, Predicate<IdgraphException> endsCall) {
         IdgraphException last = null;
+        IdgraphException doubtful = null;
         Set<URI> blamed = new HashSet<>();
         Duration upload = Duration.ZERO;
         boolean cameSlowly = false;
@@ -138,10 +139,13 @@ final class Caller {
             if (last == null || failure.status() != IdgraphException.NO_ANSWER) {
                 last = failure;
             }
+            if (failure.leavesDoubt() && call.request().postsEvents()) {
+                doubtful = failure;
+            }
             Duration pause =
                     answer.retryAfter().plusMillis(ThreadLocalRandom.current().nextLong(backoff));
             if (!policy.allowsRetries() || pause.toNanos() >= call.deadline().nanosLeft()) {
-                throw last;
+                throw doubtful != null && last.saysNothingWasSaved() ? doubtful.beside(last) : last;
             }
             policy.onRetry().accept(failure);
             Deadline.in(pause).await();

@@ -80,6 +80,16 @@ public final class IdgraphException extends RuntimeException {
         return mayStillArrive() || code.equals("unavailable");
     }
 
+    boolean saysNothingWasSaved() {
+        return status == 408 || status == 429;
+    }
+
+    /** This one, which also tells why the call's other attempts failed. */
+    IdgraphException beside(IdgraphException refusal) {
+        return new IdgraphException(
+                status, code, getMessage() + "; other attempts were refused: " + refusal.getMessage(), this);
+    }
+
     /** Whether it is what another cluster's node, or another kind of server, would answer to a good call. */
     boolean mayBeAStrangers() {
         return status == 401

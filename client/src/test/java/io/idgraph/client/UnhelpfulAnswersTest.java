@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the client learns from answers that do not give it what it asked for. */
 class UnhelpfulAnswersTest {
@@ -48,6 +51,35 @@ class UnhelpfulAnswersTest {
                             .position())
                     .isEqualTo(3);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 503", "2, 503", "0, 429"})
+    void eventsFailAsRefusedOnlyIfNoAttemptMayHaveSavedThem(int attemptInDoubt, int status) {
+        node.behaviour = call -> node.calls.size() == attemptInDoubt
+                ? Reply.error(503, "unavailable")
+                : new Reply(429, "{\"error\":\"overloaded\"}", node.calls.size() < 3 ? "0" : "100", false);
+        Tenant shop = node.client().build().tenant("shop");
+
+        assertThatThrownBy(() -> shop.send(List.of(Event.link(1, "cookie:c"))))
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(status));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a writer keeps no doubt from one request to the next",
+            withExceptions = AssertionError.class)
+    void soDoThoseOfAWriter() {
+        node.behaviour = call -> Reply.ok("{'results':[{'status':'retry','reason':'%s'}],'retry':1}"
+                .formatted(node.calls.size() == 1 ? "unavailable" : "over_quota"));
+        var result =
+                node.client().retryFor(Duration.ofSeconds(5)).build().writer().add("shop", Event.link(1, "cookie:c"));
+
+        assertThatThrownBy(result::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isNotEqualTo(429));
     }
 
     @Test

@@ -54,6 +54,23 @@ class MemorySharesTest {
         fill(partitions, 40, number -> operator(Op.UNLINK, "u" + number, 1, wide("cookie", number, 500)));
     }
 
+    @Test
+    @ExpectedToFail(value = "erasures share the reserve of all retractions", withExceptions = AssertionError.class)
+    void aTenantThatHasUsedUpItsReserveOnUnlinksCanStillErase() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry full = cluster.put("full", 1);
+        cluster.write("n0", full, link(1, "login:ada", "cookie:laptop"));
+        sendUntilRefused(
+                cluster,
+                full,
+                1_000,
+                i -> operator(Op.UNLINK, "u" + i, 2, "cookie:a" + i + "~".repeat(100), "cookie:b" + i));
+        var erasure = EventBatch.of(List.of(operator(Op.ERASE, "e", 3, "login:ada")));
+
+        assertThat(cluster.failureOf("n0", service -> service.write(full, "", erasure)))
+                .isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void largeProfilesCountTwiceBecauseTheyAreOnTheHeap(int partitions) {

@@ -55,7 +55,7 @@ final class ImportReport implements Importer.Listener {
     public void gaveUp(String tenant, long rows, IdgraphException cause) {
         terminal.remark(String.format(
                 Locale.ROOT,
-                "%s: its last %,d rows were not saved (%s). Give it room, and import again.",
+                "%s: its last %,d rows may not have been saved (%s). Give it room, and import again.",
                 tenant,
                 rows,
                 cause.code()));

@@ -29,7 +29,7 @@ public final class Importer {
     public interface Listener {
         void finished(String part, long line, Result result);
 
-        /** The tenant had no room for as long as the writer tried, so its last rows are not saved. */
+        /** The tenant had no room for as long as the writer tried, so its last rows may not be saved. */
         void gaveUp(String tenant, long rows, IdgraphException cause);
     }
 

@@ -115,7 +115,7 @@ class WarehouseFilesTest {
         Run run = importing("--tenant-from=column:tenant");
 
         assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
-        assertThat(run.err()).contains("no-room: its last 31,001 rows were not saved");
+        assertThat(run.err()).contains("no-room: its last 31,001 rows may not have been saved");
         assertThat(identifiersOf(free)).containsExactly("login:bob");
 
         full.setQuota(Quota.NONE);
