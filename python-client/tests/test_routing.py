@@ -54,6 +54,24 @@ def test_tls_is_verified_and_never_left_for_a_plain_route(stubs: Stubs, tmp_path
     assert plain.seen == []
 
 
+def test_a_seed_with_another_authoritys_certificate_is_passed_over(stubs: Stubs, tmp_path: Path) -> None:
+    def serving(name: str) -> Stub:
+        idgraph("credentials", tmp_path / name, "--hosts", "127.0.0.1")
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(tmp_path / name / "node.crt", tmp_path / name / "node.key")
+        return Stub(saved, tls)
+
+    with serving("ours") as ours, serving("theirs") as theirs:
+        ours.route_to(theirs.url, ours.url)
+        client = Client([ours.url, theirs.url], "key", ca_file=tmp_path / "ours/ca.crt")
+        client.refresh_routes()
+        assert client.tenant("shop").send([LINK])[0].saved
+        with pytest.raises(IdgraphError, match="untrusted"):
+            Client([ours.url, theirs.url], "key", route=False).refresh_routes()
+        ours.shutdown()
+        theirs.shutdown()
+
+
 def test_a_spread_tenants_lookup_goes_by_its_slot() -> None:
     assert slot_of("login:ABC") == slot_of("email_sha256:BA78" + "0" * 60) == 0xBA78
     endpoints = [Endpoint("a", 0), Endpoint("b", 0)]

@@ -64,6 +64,11 @@ class Router:
                 self._avoid(node)
                 code = "no_answer" if may_still_arrive(error) else "unreachable"
                 raise IdgraphError(NO_ANSWER, code, f"{node} may no longer be a node: {error}") from error
+            if error.code == "untrusted":
+                self._avoid(node)
+                # One node's certificate may be wrong. It is the CA file only if no other seed is left to try.
+                if any(seed not in self._failed_until for seed in self._seeds):
+                    raise IdgraphError(NO_ANSWER, "unreachable", error.message) from error
             if blames_node(error):
                 self._avoid(node)
             raise

@@ -109,6 +109,11 @@ final class Router {
         if (failure != null && failure.mayBeAStrangers() && !isSeed(node) && !(rejectsKey && isKeyRejectedByAll())) {
             return noted(node, Http.Answer.failed(Http.noAnswer(node, failure), Duration.ZERO));
         }
+        if (failure != null && failure.code().equals(Http.UNTRUSTED)) {
+            Http.Answer<T> silence = noted(node, Http.Answer.failed(Http.noAnswer(node, failure), Duration.ZERO));
+            // One node's certificate may be wrong. It is the CA file only if no other seed is left to try.
+            return seeds.stream().allMatch(avoided::wasLastSilent) ? answer : silence;
+        }
         return noted(node, answer);
     }
 

@@ -1,13 +1,16 @@
 package io.idgraph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Event;
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,31 @@ class DeploymentTest {
                             .err())
                     .contains("is not trusted");
         }
+    }
+
+    @Test
+    @Tag("long")
+    void aSeedWithAnotherAuthoritysCertificateIsPassedOver() throws IOException {
+        try (var ours = new TlsCluster(Files.createDirectory(directory.resolve("ours")));
+                var theirs = new TlsCluster(Files.createDirectory(directory.resolve("theirs")))) {
+            clientOf(ours, ours.url(0)).tenantNames();
+            clientOf(theirs, theirs.url(0)).tenantNames();
+
+            // A client begins at a random seed.
+            for (int i = 0; i < 20; i++) {
+                assertThat(clientOf(ours, theirs.url(0), ours.url(0)).tenantNames())
+                        .isEmpty();
+            }
+            assertThatExceptionOfType(IdgraphException.class)
+                    .isThrownBy(clientOf(ours, theirs.url(0), theirs.url(1))::tenantNames)
+                    .matches(failure -> failure.code().equals("untrusted"));
+        }
+    }
+
+    private static IdgraphClient clientOf(TlsCluster cluster, URI... seeds) throws IOException {
+        return IdgraphClient.builder(List.of(seeds), cluster.adminKey())
+                .caFile(cluster.credentials().resolve("ca.crt"))
+                .build();
     }
 
     @Test
