@@ -55,10 +55,6 @@ final class Lookup {
         return identifier;
     }
 
-    String tenant() {
-        return tenant;
-    }
-
     /** Whether it was in a request that its tenant's quota can never take. */
     boolean hasSmallQuota() {
         return hasSmallQuota;
@@ -159,7 +155,7 @@ final class Lookup {
             return;
         }
         // A patient request is as slow as the slowest lookup in it, so the extra copies go where none waits long.
-        boolean looksAgain = onTimer && ownLane == Lane.PATIENT && anyReplicaWillDo();
+        boolean looksAgain = onTimer && lane() == Lane.PATIENT && anyReplicaWillDo();
         List<LookupQueue> choices = lookups.queuesFor(tenant, identifier, looksAgain ? Lane.SUSPECT : lane());
         URI slowest = lastToGiveUp;
         if (slowest != null) {
@@ -186,6 +182,10 @@ final class Lookup {
 
     /** A slow tenant's default lookups all wait for the same leader. With a position, each has its own fate. */
     private Lane lane() {
+        // Its requests must be small, and other tenants would wait behind them.
+        if (hasSmallQuota) {
+            return Lane.ALONE;
+        }
         if (ownLane != Lane.QUICK) {
             return ownLane;
         }

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -143,13 +142,12 @@ final class LookupQueue {
     private List<Lookup> takeBatch() {
         List<Lookup> batch = new ArrayList<>();
         int characters = 0;
-        Map<String, Integer> heldBack = new HashMap<>();
         while (!waiting.isEmpty() && batch.size() < LOOKUPS_MAX && characters < CHARACTERS_MAX) {
             Lookup next = waiting.removeFirst();
             if (next.isOver()) {
                 continue;
             }
-            if (next.hasSmallQuota() && heldBack.merge(next.tenant(), 1, Integer::sum) > SMALL_QUOTA_LOOKUPS_MAX) {
+            if (lane == Lane.ALONE && next.hasSmallQuota() && batch.size() >= SMALL_QUOTA_LOOKUPS_MAX) {
                 waiting.addFirst(next);
                 break;
             }

@@ -7,6 +7,11 @@ import io.idgraph.client.FakeNode.Reply;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -97,5 +102,33 @@ class UnhelpfulAnswersTest {
                 .toList();
 
         assertThat(lookups).allSatisfy(lookup -> assertThat(lookup.join()).isEmpty());
+    }
+
+    @Test
+    void theyHoldUpNoOtherTenantsLookups() throws InterruptedException {
+        var isSentAgain = new CountDownLatch(2);
+        Set<String> seen = ConcurrentHashMap.newKeySet();
+        node.behaviour = call -> {
+            List<String> cookies = Pattern.compile("cookie:\\d+")
+                    .matcher(call.body())
+                    .results()
+                    .map(MatchResult::group)
+                    .toList();
+            if (cookies.isEmpty()) {
+                return Reply.ok("{'profiles':[null],'as_of':{'well':1}}");
+            } else if (seen.addAll(cookies)) {
+                String refusal = "{'error':'over_quota','message':'26 lookups at once are too many'}";
+                return Reply.ok("{'profiles':" + Collections.nCopies(cookies.size(), refusal) + ",'as_of':{}}");
+            }
+            isSentAgain.countDown();
+            return Reply.never();
+        };
+        Duration never = Duration.ofMinutes(5);
+        IdgraphClient client = node.client().hedgeAfter(never).build();
+        IntStream.range(0, 200).forEach(i -> client.tenant("small").resolveAsync("cookie:" + i, LookupOptions.DEFAULT));
+        isSentAgain.await();
+
+        assertThat(client.tenant("well").resolve("login:ada", LookupOptions.DEFAULT))
+                .isEmpty();
     }
 }
