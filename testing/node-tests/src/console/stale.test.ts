@@ -239,3 +239,17 @@ test("a double click deletes a tenant once, and says that it did", async (contex
   await tab.sees("The tenant has been deleted");
   assert.equal(methods.filter((method) => method === "DELETE").length, 1);
 });
+
+test("a deletion names the nodes that may still serve the tenant", async (context) => {
+  await cluster.newTenant("remaining");
+  await cluster.newTenant("half-gone");
+  const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
+  await tab.sees("Busiest hubs");
+  await tab.navigate(() => tab.page.goto(`${cluster.url(0)}/console/#overview?tenant=half-gone`));
+  await tab.page.route(/confirm=/, async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...(await response.json()), unconfirmed_nodes: ["b", "c"] } });
+  });
+  await Promise.all([tab.page.waitForEvent("load"), tab.enter("Its name, to confirm", "half-gone")]);
+  await tab.sees("b, c did not confirm it");
+});

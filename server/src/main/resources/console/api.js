@@ -121,7 +121,7 @@ export class TenantApi {
     this.name = name;
   }
 
-  /** @param {string} confirm */
+  /** @param {string} confirm @returns {Promise<{unconfirmed_nodes?: string[]}>} */
   delete(confirm) {
     return this.#write("DELETE", "", { confirm });
   }

@@ -43,9 +43,12 @@ export function quotaNotice({ identifiers, quota: { identifiers: most } }) {
 
 /** Only on the first page after a deletion. */
 export function deletionNotice() {
-  const isDue = sessionStorage.getItem(JUST_DELETED) !== null;
+  const unconfirmed = sessionStorage.getItem(JUST_DELETED);
   sessionStorage.removeItem(JUST_DELETED);
-  return isDue && notice("good", "The tenant has been deleted");
+  const risk =
+    unconfirmed &&
+    `But ${unconfirmed} did not confirm it, and may serve it and accept its keys until reached by a node that knows.`;
+  return unconfirmed !== null && notice(risk ? "warning" : "good", "The tenant has been deleted", risk);
 }
 
 /** @param {View} view @param {Hub[]} rows */
@@ -142,8 +145,8 @@ function deletion(view) {
     isSending = true;
     setChildren(outcome, hint("Deleting…"));
     try {
-      await view.tenant.delete(name.value);
-      sessionStorage.setItem(JUST_DELETED, "");
+      const { unconfirmed_nodes: unconfirmed = [] } = await view.tenant.delete(name.value);
+      sessionStorage.setItem(JUST_DELETED, unconfirmed.join(", "));
       // The list of tenants and the address both name it.
       history.replaceState(null, "", location.pathname);
       location.reload();
