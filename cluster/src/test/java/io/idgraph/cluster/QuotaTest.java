@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas and usage, on simulated time. */
 class QuotaTest {
@@ -283,6 +284,19 @@ class QuotaTest {
         cluster.world.runFor(15_000);
 
         assertThat(usage("shop").lookups()).isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedToFail("a report that has had no answer for 5 seconds is dropped, since it may have been counted")
+    void lookupsOutlastANetworkCut() {
+        TenantEntry shop = fixture.tenant("shop", 1);
+        metering("n2").lookupCounter(shop).accept(200);
+        cluster.world.network().isolate(List.of("n2"));
+        cluster.world.runFor(12_000);
+        cluster.world.network().heal();
+        cluster.world.runFor(25_000);
+
+        assertThat(usage("shop").lookups()).isEqualTo(200);
     }
 
     @Test
