@@ -98,4 +98,4 @@ class _Handler(BaseHTTPRequestHandler):
             self.end_headers()
             self.wfile.write(body)
 
-    do_POST = do_PUT = do_GET  # noqa: N815
+    do_DELETE = do_POST = do_PUT = do_GET  # noqa: N815

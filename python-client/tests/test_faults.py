@@ -93,6 +93,7 @@ def test_an_unlink_that_has_failed_cannot_act_when_it_arrives(
         while "now" not in (told := node.call("GET", "/v1/key")):
             pass
     black_hole.fixed["/v1/key"] = told
+    black_hole.fixed[f"/v1/tenants/{shop.name}"] = client.call("GET", f"/v1/tenants/{shop.name}")
     with Client(black_hole.url, cluster.key) as cut_off, pytest.raises(SendError):
         cut_off.tenant(shop.name).unlink("login:ada", "cookie:c1", id="u1")
 

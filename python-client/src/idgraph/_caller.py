@@ -10,7 +10,7 @@ from typing import Generic
 
 import msgspec
 
-from ._errors import NO_ANSWER, IdgraphError, blames_node, may_still_arrive
+from ._errors import NO_ANSWER, IdgraphError, blames_node, leaves_doubt
 from ._router import Router
 from ._routes import Routes
 from ._transport import Answer, Request, T
@@ -45,8 +45,8 @@ class Call(Generic[T]):
     kind: Kind = Kind.PLAIN
     way: Callable[[Routes], Sequence[str]] = lambda _: ()
     retry_for: float | None = None
-    # The code of a temporary error that the caller handles itself.
-    handles: str | None = None
+    # Whether the caller handles a temporary error itself.
+    handles: Callable[[IdgraphError], bool] = lambda _: False
     # Until when one of its attempts may still take effect.
     in_doubt_until: float = 0
     # The nodes to try last.
@@ -127,7 +127,7 @@ class Caller:
                     return self._attempt_links(nodes[0], call.request, seconds)
                 return self._attempt_dated(nodes, call, seconds)
             except IdgraphError as error:
-                if not error.temporary or error.code == call.handles:
+                if not error.temporary or call.handles(error):
                     raise
                 failure = error
             # What one node said tells more than another's silence.
@@ -173,7 +173,7 @@ class Caller:
         try:
             return replace(self._send_dated(node, call.request, sent_at, seconds), expiry=call.in_doubt_until)
         except IdgraphError as error:
-            if not may_still_arrive(error) and error.code != "unavailable":
+            if not leaves_doubt(error):
                 call.in_doubt_until = before
             elif call.kind is Kind.ADMINISTRATIVE:
                 sleep_until(call.in_doubt_until)

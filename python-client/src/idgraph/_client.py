@@ -15,6 +15,7 @@ from ._positions import Positions
 from ._router import ROUTES, Router
 from ._sender import Listener, Sender
 from ._tenant import Tenant
+from ._tenant_id import pinned
 from ._transport import Query, Request, Transport
 from ._writer import Writer
 
@@ -89,8 +90,10 @@ class Client:
         method, query = method.upper(), query or {}
         wait = float(str(query.get("wait") or (body or {}).get("wait") or 0))
         json = b"" if body is None else msgspec.json.encode(dict(body))
-        kind = Kind.PLAIN if method == "GET" or _POSTED_READ.fullmatch(path) else Kind.ADMINISTRATIVE
-        return self._caller.call(Call(Request(method, path, msgspec.json.decode, query, json, wait), kind)).value
+        request = Request(method, path, msgspec.json.decode, query, json, wait)
+        is_read = method == "GET" or _POSTED_READ.fullmatch(path)
+        call = Call(request) if is_read else pinned(self._caller, Call(request, Kind.ADMINISTRATIVE))
+        return self._caller.call(call).value
 
     def refresh_routes(self) -> None:
         """Fetches the routes now. The client does so in the background every 5 seconds while it is in use."""

@@ -52,6 +52,11 @@ def may_still_arrive(error: IdgraphError) -> bool:
     return error.code in ("no_answer", "bad_answer") or (error.code == "foreign" and error.status >= 500)
 
 
+def leaves_doubt(error: IdgraphError) -> bool:
+    """The same, or a node has passed the request on and has had no answer itself."""
+    return may_still_arrive(error) or error.code == "unavailable"
+
+
 def may_be_a_strangers(error: IdgraphError) -> bool:
     """Whether another cluster's node, or another kind of server, would answer a good call so."""
     is_foreign = error.code == "foreign" and error.status != 413 and not error.temporary

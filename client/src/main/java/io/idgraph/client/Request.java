@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ public record Request(String method, String target, byte[] body, Duration longPo
     private static final Pattern HISTORY = Pattern.compile("/v1/tenants/[^/?]+/(log|changes)(\\?.*)?");
     private static final Pattern EVENTS = Pattern.compile("/v1(/tenants/[^/?]+)?/events(\\?.*)?");
     private static final Pattern POSTED_READ = Pattern.compile("/v1(/tenants/[^/?]+)?/(resolve|changes)(\\?.*)?");
+    private static final Pattern SETTINGS = Pattern.compile("/v1/tenants/[^/?]+(/quota|/keys)?(\\?.*)?");
+    private static final byte[] NO_FIELDS = {'{', '}'};
 
     public static Request get(String... path) {
         return of("GET", path);
@@ -77,6 +80,18 @@ public record Request(String method, String target, byte[] body, Duration longPo
     /** Whether it deletes whichever tenant has the name, so that a repeat could delete a second one. */
     boolean deletesByName() {
         return method.equals("DELETE") && target.matches("/v1/tenants/[^/?]+\\?.*") && !target.contains("tenant_id=");
+    }
+
+    /**
+     * Whether a repeat could harm the next tenant of the name. A revocation names its key, a recovery refuses a tenant that is
+     * not set aside, and a restore replaces none.
+     */
+    boolean administersByName() {
+        return deletesByName()
+                || (isAdministrative()
+                        && SETTINGS.matcher(target).matches()
+                        && !target.contains("tenant_id=")
+                        && !Arrays.equals(body, NO_FIELDS));
     }
 
     boolean saysWhenSent() {

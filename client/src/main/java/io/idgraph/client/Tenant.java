@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -388,18 +389,20 @@ public final class Tenant {
 
     private Request addressed(Request request) {
         Request named = request.under(path);
-        return named.with("tenant_id", id == null && named.deletesByName() ? idForDeletion() : id);
+        return named.with("tenant_id", id == null && named.administersByName() ? idIfReadable() : id);
     }
 
-    /** A tenant that cannot be read can still be deleted, though only by a single attempt. */
-    private @Nullable String idForDeletion() {
+    /** A tenant that cannot be read can still be created or managed, and be deleted by a single attempt. */
+    private @Nullable String idIfReadable() {
+        Predicate<IdgraphException> mayBeTheTenants = failure ->
+                failure.status() != IdgraphException.NO_ANSWER || failure.getCause() instanceof TimeoutException;
         try {
-            return currentId(failure -> failure.status() != IdgraphException.NO_ANSWER);
+            return currentId(mayBeTheTenants);
         } catch (IdgraphException e) {
-            if (e.status() == IdgraphException.NO_ANSWER) {
-                throw e;
+            if (mayBeTheTenants.test(e)) {
+                return null;
             }
-            return null;
+            throw e;
         }
     }
 

@@ -2,6 +2,7 @@ package io.idgraph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.idgraph.client.FakeNode.Call;
 import io.idgraph.client.FakeNode.Reply;
@@ -11,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A first attempt leaves doubt, and the name then passes to another tenant. Each case waits for that attempt to expire. */
 @Tag("long")
@@ -18,7 +20,8 @@ class RemadeNameTest {
     @AutoClose
     private final FakeNode node = new FakeNode();
 
-    private final Tenant shop = node.client().build().tenant("shop");
+    private final IdgraphClient client = node.client().build();
+    private final Tenant shop = client.tenant("shop");
     private final List<String> changed = new CopyOnWriteArrayList<>();
     private volatile Reply description = Reply.ok("{'tenant_id':'first'}");
 
@@ -47,6 +50,58 @@ class RemadeNameTest {
     @Test
     void soDoItsEvents() {
         failsAndSparesTheSuccessor(410, () -> shop.pinned().send(List.of(Event.link(1, "cookie:c"))));
+    }
+
+    @Test
+    void soDoesAnyPolicy() {
+        failsAndSparesTheSuccessor(410, () -> shop.expireAfter("cookie", 30, false));
+    }
+
+    @Test
+    void andAQuota() {
+        failsAndSparesTheSuccessor(410, () -> shop.setQuota(new Quota(null, null, 1L)));
+    }
+
+    @Test
+    void andANewKey() {
+        failsAndSparesTheSuccessor(410, () -> shop.keys().create("admin", ""));
+    }
+
+    @Test
+    void aTenantThatCannotBeReadStillTakesAPolicy() {
+        node.behaviour = call -> call.body().isEmpty() ? Reply.error(503, "unavailable") : Reply.ok("{'home':7}");
+
+        assertThat(shop.call(Request.of("PUT").withJson(Map.of("auto_repair", false)))
+                        .path("home")
+                        .asInt())
+                .isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedToFail("the ID is read from the tenant's home, and without it the call goes by name")
+    void aNewKeyOfOneThatCannotBeReadSparesTheSuccessor() {
+        description = Reply.error(503, "set_aside");
+
+        catchThrowable(() -> shop.keys().create("admin", ""));
+
+        assertThat(changed).containsExactly("first");
+    }
+
+    @Test
+    @ExpectedToFail("a writer names no tenant's ID unless it is pinned, and the Kafka source does not pin it")
+    void aWritersEventsSpareIt() {
+        catchThrowable(() -> shop.writer().add(Event.link(1, "cookie:c")).join());
+
+        assertThat(changed).containsExactly("first");
+    }
+
+    @Test
+    @ExpectedToFail("a request for many tenants, as from an import or from Kafka, cannot name their IDs")
+    void soDoThoseOfAWriterForManyTenants() {
+        catchThrowable(
+                () -> client.writer().add("shop", Event.link(1, "cookie:c")).join());
+
+        assertThat(changed).containsExactly("first");
     }
 
     private void failsAndSparesTheSuccessor(int status, Runnable call) {

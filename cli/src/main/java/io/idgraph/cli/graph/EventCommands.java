@@ -143,7 +143,7 @@ public final class EventCommands {
         @Override
         public Integer call() throws IOException {
             Event event = event();
-            return send(tenant(), event);
+            return send(tenant().pinned(), event);
         }
 
         /** Returns the exit code. */
