@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Tab } from "./browser.js";
+import { EVENTS_URL, Tab } from "./browser.js";
 import { ADA, browser, cluster, HOUR, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
 
 const BOB = "bob+shop@example.com";
@@ -78,6 +78,21 @@ test("the Unsuppress form says so if a newer suppression stays", async (context)
   await tab.enter("Identifier to unsuppress", "login:ada");
   await tab.page.getByRole("dialog").getByRole("button", { name: "Unsuppress" }).click();
   await tab.sees("Still suppressed");
+});
+
+test("an unsuppress whose answer was lost claims no outcome", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA);
+  const ts = Date.now() + 240_000;
+  await send(tenant, { op: "erase", id: "erasure", identifiers: ["login:ada"], suppress: true, ts });
+  await tab.page.route(EVENTS_URL, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await tab.open("Blocked");
+  await tab.enter("Identifier to unsuppress", "login:ada");
+  const confirm = tab.page.getByRole("dialog").getByRole("button", { name: "Unsuppress" });
+  await confirm.click();
+  await tab.sees("This node did not answer");
+  await confirm.click();
+  await tab.sees("An earlier attempt was saved");
+  assert.match(await tab.page.getByRole("dialog").innerText(), /Its outcome was lost/);
 });
 
 test("an email that was never seen is not blocked with its markup, and pasted text finds its block", async (context) => {

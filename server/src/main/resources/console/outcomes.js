@@ -28,6 +28,9 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
   if (op === "erase") {
     return erasure(view, result, saved);
   }
+  if (op === "unsuppress" && result.status === "duplicate") {
+    return notice("warning", "Its outcome was lost", "A later suppression would stay. Unsuppress again to see.", saved);
+  }
   if (op === "unsuppress") {
     return result.status === "stale"
       ? notice("warning", "Still suppressed", "Its suppression is dated later than this action.", saved)
