@@ -111,7 +111,8 @@ public final class EventCommands {
         int show(JsonNode result) throws IOException {
             int code = super.show(result);
             if (has(result, "duplicate")) {
-                terminal.remark("This was saved before. To see whether a newer suppression stays, run it without --id.");
+                terminal.remark(
+                        "This was saved before. To see whether a newer suppression stays, run it without --id.");
             }
             if (!has(result, "stale")) {
                 return code;
