@@ -61,6 +61,16 @@ The first edition counted a hub's retracted hashes of emails as partners of no t
 A concealed retraction and the time of a link from a very fast clock are kept as hashes, since a redelivery can come at any time. They are needless only beyond a
 horizon, and a hash does not say which type it has. Each concealed retraction goes with an unlink, whose ID is kept for ever anyway.
 
+Without a horizon none of these can be freed, since each is all that tells two histories apart:
+
+| Record | With it | Without it | The same link then comes, and must |
+|---|---|---|---|
+| A concealed retraction | `unlink E C` at 3, and E's erasure at 1 | Only the erasure | `E C` at 2 be stale in the first, and link in the second |
+| A very fast clock's time | `E C` claims day 60, and is unlinked on day 1 | It claimed day 70 | `E C` of day 60, on that day, be stale in the first, and link in the second |
+| An expired browser's hash | C has met a login | C is new | `E C` after `L C` be held in the first, and introduce in the second |
+
+The first two could go once a horizon covers one of their ends. That has no twin, and was not built. Each record would need its type, and the log an entry that frees a record by its hash.
+
 ## Fixes that would cost more than they save
 
 These were reasoned through, and not built.
