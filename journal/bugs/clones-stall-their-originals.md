@@ -13,4 +13,4 @@
   one only takes the proof away. Whatever a client was told is in the logs of two nodes, whose originals are then old.
 - **Its second reader** found that 0.5.0 would misread that bit, so a node sets it only if it starts at level 2. A frame that a crash kept out of the note, or a used clone at a third path, also passed for unused.
 - **Left:** such a rehearsal at level 1, or one that writes or moves replicas. Its disks and notes are those of a cluster that moved to the clones and wrote there, which must not serve.
-- **Tests:** `ClonedVolumesTest`, `UnmarkedClonesTest`, `UnseenRollbackTest.norOneWhoseCloneBeganBesideIt`, `MemoryNoteTest.anOriginalSeesACloneThatHasRunInItsPlaceSinceAReboot` and the case after it. Six real nodes with two loops each showed the first two bugs before the fix, and neither after it.
+- **Tests:** `ClonedVolumesTest`, `UnmarkedClonesTest`, `UnseenRollbackTest.norOneWhoseCloneBeganBesideIt`, `MemoryNoteTest.anOriginalSeesACloneThatHasRunInItsPlaceSinceAReboot` and the case after it. Six real nodes with two loops each showed the first two bugs before the fix, and neither after it. With the third fix, three real nodes served after clones that had only read, and waited after clones that had written.

@@ -12,9 +12,11 @@ import io.idgraph.cluster.replay.LaterBars;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.BarsPage;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
+import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.table.Keys;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +79,8 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                                     ? (since, taker) -> folder.forEachLeft(isForked ? 0 : since, taker)
                                             .thenAccept(_ -> {})
                                     : folder::forEach;
-                            (isForked && isOwn(folder) ? ofFork : sources).add(archived);
+                            (isForked && (isOwn(folder) || isSinceRestore(last, after, home)) ? ofFork : sources)
+                                    .add(archived);
                             archivedTo.accept(last);
                         })))
                 .thenCompose(_ -> {
@@ -90,7 +93,8 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         boolean isBehind = archivedTo.getMax() > home.certainPosition();
                         sources.add(isBehind ? 0 : sources.size(), allOf(home));
                     }
-                    ofFork.forEach(floors -> sources.add(new LaterBars.OtherHistory(floors)));
+                    ofFork.forEach(
+                            floors -> sources.add(new LaterBars.OtherHistory(changedSince(parted(after), floors))));
                     return completedFuture(null);
                 })
                 .thenApply(_ -> {
@@ -112,6 +116,17 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                 .thenApply(fork -> fork.onto(at(() -> homeOf(standIn)), kept));
     }
 
+    /** The kept history has the earlier floors too, and may have lifted their suppressions since. */
+    private static LaterBars.Source changedSince(long parted, LaterBars.Source otherHistory) {
+        return (after, taker) -> otherHistory.forEach(
+                after,
+                page -> taker.apply(new Bars(
+                        page.horizons(),
+                        page.floors().stream()
+                                .filter(floor -> floor.changedAt() > parted)
+                                .toList())));
+    }
+
     private boolean leavesForkFor(@Nullable Prefix kept) {
         return verdict().isForked() && kept instanceof Prefix.OfArchive archived && archived.tail() == null;
     }
@@ -124,6 +139,13 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
     private boolean isOwn(ArchivedBars folder) {
         BackupSetting setting = archives.setting();
         return folder.cluster() == setting.cluster() || !folder.archive().url().equals(setting.url());
+    }
+
+    /** An earlier folder has it too, if its last removal follows a cold restore that the kept history has not been through. */
+    private boolean isSinceRestore(long removal, long kept, @Nullable HomeRemains home) {
+        return (home == null || removal <= home.certainPosition())
+                && context.directory().censuses().coldEras().stream()
+                        .anyMatch(era -> Leap.eraOf(kept) < era && era <= Leap.eraOf(removal));
     }
 
     /** Oldest first. */
