@@ -71,7 +71,7 @@ def _transfer(request: Request[T], seconds: float) -> float:
 
 
 def _may_have_saved(kind: Kind, failure: IdgraphError) -> bool:
-    return kind in (Kind.LINKS, Kind.DECISIONS) and (may_still_arrive(failure) or failure.code == "unavailable")
+    return kind in (Kind.LINKS, Kind.DECISIONS) and leaves_doubt(failure)
 
 
 def _in_doubt(doubtful: IdgraphError, refusal: IdgraphError) -> IdgraphError:
