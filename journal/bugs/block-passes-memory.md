@@ -49,3 +49,11 @@ takes under a quarter of the room. Blocks under way hold their room, so many req
 - **Changed tests:** the four that were expected to fail asked that the block succeed, which for 300 hubs takes 29 MB on a node of 20. They keep their hubs and their limits, and now ask for a refusal that leaves the profile whole, while smaller blocks succeed:
   `oneThatGrewPastItsRoomInOneBurstIsRefused`, `aRequestThatBlocksTooManyHubsIsRefusedWholeAndFewerAreTaken`, `aBlockIsRefusedOnANodeThatNeighboursHaveFilledSince` and `andInATenantThatHasSpreadSince`.
 - **Still open:** placement does not count the reserve. Automatic repair's blocks, and links that are in the same request or still queued, are not weighed. Leaders on different loops do not know of each other's blocks under way.
+
+## A hub that grows in a burst
+
+- **Cause:** giants were weighed only four times a second, and a hub's reserve grows faster than the bytes of its links. So a burst left no room for the block, which got 429.
+- **Fix:** a loop also checks its memory whenever the writes that it has taken since the last check come to a 32nd of the tables' limit.
+- **Cost:** more checks, above 100 MB of writes a second for a loop on a node of 1 GiB. That was worked out, not measured.
+- **Test:** `MemorySharesTest.aStarThatGrewInOneBurstCanBeBlocked`. `oneThatGrewPastItsRoomInOneBurstIsRefused` demanded the opposite of the same steps, and is gone. Three other tests still demand that a block which does not fit is refused.
+- **Still open:** writes that are already queued are not weighed. No fix was built for neighbours who fill the node, a tenant that spreads, or very many hubs in one request. Those need smaller held pairs.

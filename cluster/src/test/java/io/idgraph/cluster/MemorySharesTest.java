@@ -107,12 +107,7 @@ class MemorySharesTest {
 
     @Test
     void aBlockOfALargeStarLeavesRoomForANeighbour() {
-        assertNeighbourWritesAfterBlockOfStar(300, null);
-    }
-
-    @Test
-    void oneThatGrewPastItsRoomInOneBurstIsRefused() {
-        assertNeighbourWritesAfterBlockOfStar(0, Failure.OVERLOADED);
+        assertNeighbourWritesAfterBlockOfStar(300);
     }
 
     @ParameterizedTest
@@ -160,9 +155,8 @@ class MemorySharesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a hub is weighed only four times a second", withExceptions = AssertionError.class)
     void aStarThatGrewInOneBurstCanBeBlocked() {
-        assertNeighbourWritesAfterBlockOfStar(0, null);
+        assertNeighbourWritesAfterBlockOfStar(0);
     }
 
     @Test
@@ -309,7 +303,7 @@ class MemorySharesTest {
                 .isEqualTo(30_000);
     }
 
-    private static void assertNeighbourWritesAfterBlockOfStar(long millisBetweenBatches, Failure ofBlock) {
+    private static void assertNeighbourWritesAfterBlockOfStar(long millisBetweenBatches) {
         var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
         TenantEntry greedy = cluster.put("greedy", 1);
         TenantEntry neighbour = cluster.put("neighbour", 1);
@@ -324,7 +318,7 @@ class MemorySharesTest {
             cluster.world.runFor(millisBetweenBatches);
         }
 
-        assertThat(block(cluster, greedy, hub)).isEqualTo(ofBlock);
+        assertThat(block(cluster, greedy, hub)).isNull();
         cluster.world.runFor(1_000);
 
         var batch = EventBatch.of(List.of(link(1, "cookie:a", "cookie:b")));

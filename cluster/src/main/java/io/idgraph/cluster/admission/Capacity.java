@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Capacity {
     private static final long CHECK_MILLIS = 250;
+    private static final int CHECK_EARLY_ONE_IN = 32;
     private static final int DISKS_TO_STOP = 2;
     private static final Problem MEMORY_FULL = new Problem(
             "memory_full",
@@ -67,6 +68,7 @@ public final class Capacity {
     private MemorySurvey.@Nullable Use surveyed;
     private long leastForLinks = Long.MAX_VALUE;
     private long usedAtSurvey;
+    private long bytesSinceCheck;
     private long heapWritesSurveyed;
     private double heapShare;
 
@@ -201,6 +203,15 @@ public final class Capacity {
         }
     }
 
+    /** A hub's {@link BlockReserve} grows faster than the bytes of its links, so a burst cannot wait for the next check. */
+    public void countTowardsCheck(long eventBytes) {
+        bytesSinceCheck += eventBytes;
+        if (bytesSinceCheck > tableBytesMax / CHECK_EARLY_ONE_IN) {
+            bytesSinceCheck = 0;
+            loop.execute(this::check);
+        }
+    }
+
     public boolean isPaced(int shard) {
         return paceDebtMillis(shard) > 0;
     }
@@ -268,6 +279,7 @@ public final class Capacity {
     }
 
     private void check() {
+        bytesSinceCheck = 0;
         peers.update(largeTenants);
         if (!usedOnNode().equals(surveyed) || context.memory().heapWrites() != heapWritesSurveyed) {
             takeSurvey(scales::add);

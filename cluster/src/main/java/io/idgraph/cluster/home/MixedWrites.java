@@ -98,6 +98,7 @@ final class MixedWrites {
                     weight += weights[part];
                 }
             }
+            context.capacity().countTowardsCheck(bytes);
             budget.charge(bytes, weight);
         }
 

@@ -168,6 +168,7 @@ public final class Sequencer {
         requireRoomFor(write.batch(), write.weight(), write.growth());
         context.capacity()
                 .countTowardsPace(shard.id(), tenant.ref().id(), write.batch().byteSize());
+        context.capacity().countTowardsCheck(write.batch().byteSize());
         queue.add(write);
         eagerTicks = EAGER_TICKS;
         advance();
