@@ -2,7 +2,6 @@ package io.idgraph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.idgraph.client.FakeNode.Call;
 import io.idgraph.client.FakeNode.Reply;
@@ -82,26 +81,27 @@ class RemadeNameTest {
     void aNewKeyOfOneThatCannotBeReadSparesTheSuccessor() {
         description = Reply.error(503, "set_aside");
 
-        catchThrowable(() -> shop.keys().create("admin", ""));
-
-        assertThat(changed).containsExactly("first");
+        failsAndSparesTheSuccessor(503, () -> shop.keys().create("admin", ""));
     }
 
     @Test
     @ExpectedToFail("a writer names no tenant's ID unless it is pinned, and the Kafka source does not pin it")
     void aWritersEventsSpareIt() {
-        catchThrowable(() -> shop.writer().add(Event.link(1, "cookie:c")).join());
-
-        assertThat(changed).containsExactly("first");
+        failsAndSparesTheSuccessor(410, () -> {
+            try (var writer = shop.writer()) {
+                var unused = writer.add(Event.link(1, "cookie:c"));
+            }
+        });
     }
 
     @Test
     @ExpectedToFail("a request for many tenants, as from an import or from Kafka, cannot name their IDs")
     void soDoThoseOfAWriterForManyTenants() {
-        catchThrowable(
-                () -> client.writer().add("shop", Event.link(1, "cookie:c")).join());
-
-        assertThat(changed).containsExactly("first");
+        failsAndSparesTheSuccessor(410, () -> {
+            try (var writer = client.writer()) {
+                var unused = writer.add("shop", Event.link(1, "cookie:c"));
+            }
+        });
     }
 
     private void failsAndSparesTheSuccessor(int status, Runnable call) {
