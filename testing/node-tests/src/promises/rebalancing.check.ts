@@ -25,12 +25,13 @@ async function nextMove(nodes: Nodes): Promise<void> {
   const before = await decisions();
   const hasBegun = async () => (await decisions()) > before;
   const patience = performance.now() + 45_000;
-  await eventually("a move, or none", async () => (await hasBegun()) || performance.now() > patience);
+  // While the ballast is whole, its growth must cause a move. Its spreading may be the last that these nodes need.
+  const isAtRest = async () => performance.now() > patience && (await nodes.tenant("ballast")).shards.length > 2;
+  await eventually("a move to begin, or the ballast to be spread", async () => (await hasBegun()) || isAtRest());
   if (!(await hasBegun())) {
-    // The moves between steps may have left the balancer none to make.
     await nodes.up(nodes.size + 1);
+    await eventually("a move to the new node", hasBegun);
   }
-  await eventually("a move to begin", hasBegun);
   await sleep(below(700));
 }
 

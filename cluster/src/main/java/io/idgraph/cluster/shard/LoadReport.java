@@ -98,7 +98,8 @@ public final class LoadReport {
                         tenant.homeBytes(),
                         home.moves(),
                         home.rules().position(),
-                        home.view().placement().shards())
-                : new TenantLoad(id, size, 0, -1, 0, List.of());
+                        home.view().placement().shards(),
+                        home.rules().counts().identifiers())
+                : new TenantLoad(id, size, 0, -1, 0, List.of(), 0);
     }
 }

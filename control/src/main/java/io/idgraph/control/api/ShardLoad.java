@@ -34,12 +34,23 @@ public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants, Footpri
      * @param homeMoves how often the tenant's home has moved, or -1 if this shard is not its home
      * @param events the tenant's position, if this is its home
      * @param slices the shards that hold the tenant's data now, if this is its home
+     * @param identifiers how many the tenant has, or 0 if this is not its home or has not said
      */
     public record TenantLoad(
-            int tenant, Footprint size, long homeBytes, int homeMoves, long events, List<Integer> slices) {
+            int tenant,
+            Footprint size,
+            long homeBytes,
+            int homeMoves,
+            long events,
+            List<Integer> slices,
+            long identifiers) {
         /** With nothing on the heap. */
         public TenantLoad(int tenant, long bytes, int homeMoves, long events, List<Integer> slices) {
-            this(tenant, new Footprint(bytes, 0), 0, homeMoves, events, slices);
+            this(tenant, new Footprint(bytes, 0), 0, homeMoves, events, slices, 0);
+        }
+
+        public TenantLoad withIdentifiers(long count) {
+            return new TenantLoad(tenant, size, homeBytes, homeMoves, events, slices, count);
         }
 
         public long bytes() {

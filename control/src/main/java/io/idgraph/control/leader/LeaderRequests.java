@@ -51,7 +51,12 @@ public final class LeaderRequests {
             return CompletableFuture.completedFuture(Update.write(catalog, knownVersion));
         }
         if (ask == Ask.HEARTBEAT) {
-            return answerHeartbeat(Report.read(in), in.i32(), knownVersion);
+            Report report = Report.read(in);
+            int knownRoster = in.i32();
+            if (report.load() != null && in.remaining() > 0) {
+                report = report.withLoad(report.load().withIdentifiersFrom(in));
+            }
+            return answerHeartbeat(report, knownRoster, knownVersion);
         }
         String account =
                 ask == Ask.CREATE_KEY || ask == Ask.REVOKE_KEY ? ask + " " + in.string() : WaitingRequests.SHARED;

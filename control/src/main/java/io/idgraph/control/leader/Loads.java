@@ -175,6 +175,7 @@ final class Loads {
                     new Usage(
                             totals.getOrDefault(id, Footprint.NONE),
                             home.load().homeBytes(),
+                            home.load().identifiers(),
                             home.rate(),
                             asked.getOrDefault(id, 0),
                             home.load().slices()));

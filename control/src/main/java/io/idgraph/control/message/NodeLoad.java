@@ -7,6 +7,7 @@ import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,6 +47,21 @@ public record NodeLoad(
         out.add(memory::writeTo).varint(busyPercent).bool(starved);
     }
 
+    /** From the second level, these end a heartbeat. */
+    public void writeIdentifiers(ByteWriter out) {
+        shards.forEach(shard -> shard.tenants().forEach(tenant -> out.varint(tenant.identifiers())));
+    }
+
+    public NodeLoad withIdentifiersFrom(ByteReader in) {
+        List<ShardLoad> counted = new ArrayList<>();
+        for (ShardLoad shard : shards) {
+            List<TenantLoad> tenants = new ArrayList<>();
+            shard.tenants().forEach(tenant -> tenants.add(tenant.withIdentifiers(in.varint())));
+            counted.add(new ShardLoad(shard.shard(), shard.bytes(), tenants, shard.unlisted()));
+        }
+        return new NodeLoad(counted, memory, busyPercent, starved, lookupsPerSecond);
+    }
+
     private static TenantLoad readTenant(ByteReader in) {
         return new TenantLoad(
                 in.smallVarint(),
@@ -53,7 +69,8 @@ public record NodeLoad(
                 in.varint(),
                 (int) in.zigzag(),
                 in.varint(),
-                Lists.readShards(in));
+                Lists.readShards(in),
+                0);
     }
 
     private static void writeTenant(TenantLoad load, ByteWriter out) {

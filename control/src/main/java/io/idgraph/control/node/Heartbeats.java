@@ -1,9 +1,11 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.LeaderRoster;
+import io.idgraph.control.message.NodeLoad;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.Health;
 import io.idgraph.control.placement.LeaderTransfer;
@@ -142,9 +144,14 @@ public final class Heartbeats {
     private void beat(LocalReplicas replicas, Report report) {
         boolean loadsDue = loop.millis() >= nextLoads;
         nextLoads = loadsDue ? loop.millis() + settings.balanceMillis() : nextLoads;
-        Report sent = loadsDue ? report.withLoad(meter.read(replicas.loadsOfLedShards())) : report;
+        NodeLoad load = loadsDue ? meter.read(replicas.loadsOfLedShards()) : null;
         calling = true;
-        Consumer<ByteWriter> body = out -> out.add(sent::writeTo).i32(roster.checksum());
+        Consumer<ByteWriter> body = out -> {
+            out.add(report.withLoad(load)::writeTo).i32(roster.checksum());
+            if (load != null && copy.catalog().level() >= Levels.SECOND) {
+                load.writeIdentifiers(out);
+            }
+        };
 
         Futures.whenDone(link.askLeader(Ask.HEARTBEAT, body, loop.millis() + CALL_MILLIS), loop, (reply, thrown) -> {
             calling = false;

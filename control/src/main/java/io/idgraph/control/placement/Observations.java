@@ -44,9 +44,15 @@ public record Observations(
      * A tenant's total size, its rates, and the shards that hold its data now.
      *
      * @param homeBytes the part of its size that goes with its home, all on the heap
+     * @param identifiers how many it has, or 0 if that is not known
      */
     public record Usage(
-            Footprint size, long homeBytes, double eventsPerSecond, double lookupsPerSecond, List<Integer> slices) {}
+            Footprint size,
+            long homeBytes,
+            long identifiers,
+            double eventsPerSecond,
+            double lookupsPerSecond,
+            List<Integer> slices) {}
 
     /**
      * How hard a node works.

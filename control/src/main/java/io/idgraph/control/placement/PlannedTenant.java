@@ -22,8 +22,11 @@ final class PlannedTenant {
     /** A lookup costs as much as some 15 events do on one replica. */
     private static final double LOOKUP_WORK = 15;
 
-    /** Its lookup entries make a spread tenant this much larger than a whole one. */
-    private static final double SPREAD_GROWTH = 1.5;
+    /** Its lookup entries make a spread tenant at most about this much larger than a whole one. */
+    private static final double SPREAD_GROWTH_MAX = 1.5;
+
+    /** For an identifier of any length. Most take under 30, but one that its page has no room for takes this much. */
+    private static final double LOOKUP_ENTRY_BYTES = 50;
 
     final int id;
     final String name;
@@ -47,6 +50,7 @@ final class PlannedTenant {
     final Weight slicesSize;
 
     private final Weight homeSize;
+    private final long identifiers;
 
     PlannedTenant(TenantRecord record, @Nullable Usage usage, Map<Integer, PlannedShard> shards) {
         TenantEntry entry = record.entry();
@@ -56,6 +60,7 @@ final class PlannedTenant {
         bytes = usage == null ? 0 : usage.size().bytes();
         homeSize = usage == null ? Weight.NONE : Weight.of(new Footprint(usage.homeBytes(), usage.homeBytes()));
         slicesSize = usage == null ? Weight.NONE : Weight.of(usage.size()).beyond(homeSize);
+        identifiers = usage == null ? 0 : usage.identifiers();
         rate = usage == null ? 0 : usage.eventsPerSecond();
         lookupWork = usage == null ? 0 : LOOKUP_WORK * usage.lookupsPerSecond();
         home = Objects.requireNonNull(shards.get(entry.wantedHome()));
@@ -172,7 +177,12 @@ final class PlannedTenant {
     }
 
     private double growthWhenSpread() {
-        return presentSlices.size() == 1 ? SPREAD_GROWTH : 1;
+        if (presentSlices.size() != 1) {
+            return 1;
+        }
+        return identifiers == 0
+                ? SPREAD_GROWTH_MAX
+                : Math.min(SPREAD_GROWTH_MAX, 1 + LOOKUP_ENTRY_BYTES * identifiers / slicesSize.bytes());
     }
 
     private static void addTo(Map<Host, Weight> changes, PlannedShard shard, Weight weight) {

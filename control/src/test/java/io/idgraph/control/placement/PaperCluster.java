@@ -216,6 +216,7 @@ final class PaperCluster {
                     new Usage(
                             new Footprint((long) bytes, (long) heap),
                             heapIsAtHome ? (long) heap : 0,
+                            0,
                             rate,
                             tenantLookups.getOrDefault(tenant.name(), 0.0),
                             tenant.wantedShards()));
