@@ -1,6 +1,7 @@
 """What is sent again, when and where, on a clock of the test's own."""
 
 import pickle
+from dataclasses import replace
 from typing import NoReturn
 
 import pytest
@@ -30,7 +31,8 @@ def test_retry_after_is_obeyed(stubs: Stubs, clock: Clock, reply: Reply) -> None
     stub, start = stubs(first(reply)), clock.now()
     assert Client(stub.url, "key").tenant("shop").send([link(1)])[0].saved
     assert 3 <= clock.now() - start < 4
-    assert (stub.seen[0].path, stub.seen[0].body) == (stub.seen[1].path, stub.seen[1].body)
+    sent, resent = (replace(seen, query={**seen.query, "sent_at": ""}) for seen in stub.seen)
+    assert sent == resent
 
 
 @pytest.mark.parametrize(("reply", "status"), [(error(503, "unavailable"), 503), (error(429, "overloaded"), 429)])

@@ -166,8 +166,8 @@ export class Clients implements Sender {
 
   private async write(node: number): Promise<void> {
     if (this.traffic.policyChange && chance(0.02)) {
-      // The cluster's own key could create the tenant, and so needs the control group: see the known issues.
-      await this.ask(node, { kind: "policy", change: this.traffic.policyChange(), scope: "admin" });
+      const scope = pick([undefined, "admin"] as const);
+      await this.ask(node, { kind: "policy", change: this.traffic.policyChange(), scope });
       return;
     }
     const events = this.nextBatch();

@@ -85,6 +85,19 @@ class PurgedToTest extends PurgeFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "it is logged with her values", withExceptions = AssertionError.class)
+    void norDoesOneRedeliveryUndoHerPurge() {
+        TenantEntry shop = tenantWithAda(1);
+        long erasure = eraseAda(shop);
+        awaitPurge(shop, erasure);
+
+        cluster.write("n0", shop, HERS.getFirst());
+
+        assertThat(fixture.describe(shop).purgedTo()).isGreaterThanOrEqualTo(erasure);
+        assertThat(ada.onNodes()).isEmpty();
+    }
+
+    @Test
     void steadyRedeliveriesOfALaterErasureDoNotHoldItBack() {
         TenantEntry shop = tenantWithAda(1);
         long erasure = eraseAda(shop);

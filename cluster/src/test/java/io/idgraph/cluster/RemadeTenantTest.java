@@ -18,11 +18,13 @@ import io.idgraph.rpc.Method;
 import io.idgraph.simulated.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name goes to another tenant only once nothing can serve or open the deleted one. */
 class RemadeTenantTest {
@@ -39,26 +41,50 @@ class RemadeTenantTest {
         String name = tenantWithFarHome().name();
         deleteBehindCut(name);
 
-        for (String node : List.of("n0", "n3")) {
-            assertThat(cluster.failureOf(node, service -> service.putTenant(name, PolicyChange.NONE)))
-                    .isEqualTo(Failure.UNAVAILABLE);
-        }
-        assertThat(fixture.exists(name)).isFalse();
-        fixture.tenant("other", 1);
+        assertNameWaits(name, "n0", "n3");
+    }
 
-        cluster.world.network().heal();
-        assertThat(fixture.export(fixture.tenant(name, 1))).isEmpty();
+    @Test
+    void soItDoesAfterADeletionFromAnArchive() {
+        start(1, Levels.SECOND);
+        TenantEntry old = tenantWithFarHome();
+        takeDeletionOverBehindCut(old);
+
+        assertNameWaits(old.name(), "n0");
     }
 
     @Test
     void withoutADeletionTheFarSideConfirmsAPolicyThatCouldHaveCreatedTheTenant() {
-        start(1, Levels.SECOND);
-        String name = tenantWithFarHome().name();
-        cluster.call("n3", service -> service.tenant(name));
-        cluster.world.network().isolate(FAR);
-        cluster.world.runFor(4_000);
+        assertFarSideConfirmsPolicy(Levels.SECOND);
+    }
 
-        assertThat(cluster.failureOf("n3", service -> service.putTenant(name, PolicyChange.NONE)))
+    @Test
+    @ExpectedToFail(value = "a deletion there does not ask the home", withExceptions = AssertionError.class)
+    void soItDoesAtTheFirstLevel() {
+        assertFarSideConfirmsPolicy(Levels.FIRST);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its far side would go on serving it", withExceptions = AssertionError.class)
+    void aTenantCanBeDeletedWhileItsHomeIsOutOfReach() {
+        start(1, Levels.SECOND);
+        TenantEntry tenant = tenantWithFarHome();
+        cutOffFarSide(tenant.name());
+
+        assertThat(cluster.failureOf("n0", service -> service.deleteTenant(tenant)))
+                .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "any shard may have its home", withExceptions = AssertionError.class)
+    void aNameIsFreeAtOnceThoughAShardOfOtherTenantsIsOutOfReach() {
+        start(1, Levels.SECOND);
+        tenantWithFarHome();
+        TenantEntry near = tenantWithHomeOn(nodes -> !nodes.containsAll(FAR));
+        cutOffFarSide(near.name());
+        cluster.call("n0", service -> service.deleteTenant(near));
+
+        assertThat(cluster.failureOf("n0", service -> service.putTenant(near.name(), PolicyChange.NONE)))
                 .isNull();
     }
 
@@ -114,10 +140,7 @@ class RemadeTenantTest {
         String name = old.name();
         fixture.tenant("source", 1);
         fixture.archive();
-        cutOffFarSide(name);
-        // As when a restore takes a deletion over from an archive.
-        cluster.wish(new Change.TenantDeleted(new Deletion(old.id(), name, old.lineage(), 1)));
-        cluster.world.runFor(2_000);
+        takeDeletionOverBehindCut(old);
 
         RestoreRequest request = RestoreFixture.one("source", name, 0);
         assertThat(fixture.failureOf(request)).contains("deleted tenant");
@@ -249,11 +272,37 @@ class RemadeTenantTest {
         cluster.world.runFor(60_000); // Until the joiners have replicas.
     }
 
+    private void assertNameWaits(String name, String... gateways) {
+        for (String node : gateways) {
+            assertThat(cluster.failureOf(node, service -> service.putTenant(name, PolicyChange.NONE)))
+                    .isEqualTo(Failure.UNAVAILABLE);
+        }
+        assertThat(fixture.exists(name)).isFalse();
+        fixture.tenant("other", 1);
+
+        cluster.world.network().heal();
+        assertThat(fixture.export(fixture.tenant(name, 1))).isEmpty();
+    }
+
+    private void assertFarSideConfirmsPolicy(int level) {
+        start(1, level);
+        String name = tenantWithFarHome().name();
+        cutOffFarSide(name);
+
+        assertThat(cluster.failureOf("n3", service -> service.putTenant(name, PolicyChange.NONE)))
+                .isNull();
+    }
+
     private TenantEntry tenantWithFarHome() {
+        return tenantWithHomeOn(nodes -> nodes.containsAll(FAR));
+    }
+
+    private TenantEntry tenantWithHomeOn(Predicate<List<String>> isWanted) {
         return IntStream.range(0, 40)
                 .mapToObj(i -> fixture.tenant("shop" + i, 1))
-                .filter(tenant -> FAR.stream()
-                        .allMatch(node -> cluster.node(node).replicas().group(tenant.home()) != null))
+                .filter(tenant -> isWanted.test(NODES.stream()
+                        .filter(node -> cluster.node(node).replicas().group(tenant.home()) != null)
+                        .toList()))
                 .findFirst()
                 .orElseThrow();
     }
@@ -268,6 +317,13 @@ class RemadeTenantTest {
         cutOffFarSide(name);
         List<String> unconfirmed = cluster.call("n0", service -> service.deleteTenant(name));
         assertThat(unconfirmed).isEqualTo(FAR);
+    }
+
+    /** As a census does from an archive, without asking the home. */
+    private void takeDeletionOverBehindCut(TenantEntry tenant) {
+        cutOffFarSide(tenant.name());
+        cluster.wish(new Change.TenantDeleted(new Deletion(tenant.id(), tenant.name(), tenant.lineage(), 1)));
+        cluster.world.runFor(2_000);
     }
 
     private CompletableFuture<KeyEntry> createKey(String node, String tenant, KeyHash key) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founders of a cluster of six come back without proof, and the other three are late. */
 class LateMemberTest {
@@ -66,20 +67,13 @@ class LateMemberTest {
 
     @Test
     void afterAPowerLossOnlyTheShardsOfAMissingNodeWait() {
-        ClusterView before = cluster.awaitView("n0", 60_000, view -> BareCluster.replicasOn(view, "n5") > 0);
-        world.runFor(30_000);
-        List<Integer> without = cluster.ask("n0", Administration::cluster).shards().stream()
-                .filter(shard -> !shard.replicas().contains("n5"))
-                .map(ClusterView.Shard::id)
-                .toList();
-        world.machines().forEach(Machine::losePower);
-        List<String> started = List.of("n0", "n1", "n2", "n3", "n4");
+        assertWholeShardsServeAfterAPowerLoss(List.of("n0", "n1", "n2", "n3", "n4"));
+    }
 
-        started.forEach(cluster::start);
-        world.runFor(12_000);
-
-        assertThat(without).isNotEmpty().hasSizeLessThan(before.shards().size());
-        assertThat(ledBy(started)).containsAll(without);
+    @Test
+    @ExpectedToFail(value = "any shard may have moved to those two", withExceptions = AssertionError.class)
+    void andOnlyThoseOfTwoMissingNodes() {
+        assertWholeShardsServeAfterAPowerLoss(List.of("n0", "n1", "n2", "n3"));
     }
 
     @ParameterizedTest
@@ -101,6 +95,22 @@ class LateMemberTest {
         world.runFor(5000);
 
         assertThat(ledBy(FOUNDERS)).contains(ShardEntry.CONTROL_GROUP);
+    }
+
+    private void assertWholeShardsServeAfterAPowerLoss(List<String> started) {
+        ClusterView before = cluster.awaitView("n0", 60_000, view -> BareCluster.replicasOn(view, "n5") > 0);
+        world.runFor(30_000);
+        List<Integer> whole = cluster.ask("n0", Administration::cluster).shards().stream()
+                .filter(shard -> started.containsAll(shard.replicas()))
+                .map(ClusterView.Shard::id)
+                .toList();
+        world.machines().forEach(Machine::losePower);
+
+        started.forEach(cluster::start);
+        world.runFor(12_000);
+
+        assertThat(whole).isNotEmpty().hasSizeLessThan(before.shards().size());
+        assertThat(ledBy(started)).containsAll(whole);
     }
 
     private void moveEverythingAndRestoreTheFounders() {

@@ -213,6 +213,21 @@ class UnseenRollbackTest {
         cluster.assertWaitsForAAndLosesNothing();
     }
 
+    @Test
+    @ExpectedToFail(value = "the clone's note was in another machine's memory", withExceptions = LostWrites.class)
+    void norOneWhoseCloneRanOnAnotherMachine() {
+        cluster.machine("c").kill();
+        Runnable returnToFirstMachine = snapshotWithMemory("b");
+        cluster.rebootOnSnapshot("b", cluster.drive("b").copy());
+        cluster.vouch();
+        writeAndKillAll();
+
+        returnToFirstMachine.run();
+        cluster.start("c");
+
+        assertWaitsOrHasEveryWrite();
+    }
+
     private void writeWithCAndThenWithout() {
         cluster.write(1);
         cluster.world.runFor(6_000);

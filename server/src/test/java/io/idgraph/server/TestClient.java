@@ -25,6 +25,7 @@ import java.util.zip.GZIPOutputStream;
 public record TestClient(String url, String key) {
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final JvmPauses PAUSES = new JvmPauses();
     private static final ObjectMapper STRICT = new ObjectMapper();
     private static final ObjectMapper LENIENT = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES)
@@ -87,12 +88,16 @@ public record TestClient(String url, String key) {
         }
         HttpResponse<String> response;
         int attempts = 0;
+        long shortlyBefore = System.nanoTime() - Duration.ofSeconds(3).toNanos();
         // The nodes share this JVM's pauses, after which they refuse an admin's calls without doing anything.
         do {
             LockSupport.parkNanos(Duration.ofSeconds(attempts).toNanos());
             response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString(UTF_8))
                     .join();
-        } while (response.statusCode() == 503 && response.body().contains("stood still") && ++attempts < 4);
+        } while (response.statusCode() == 503
+                && response.body().contains("stood still")
+                && PAUSES.hasPausedSince(shortlyBefore)
+                && ++attempts < 4);
         return new Reply(response.statusCode(), response.headers(), response.body());
     }
 

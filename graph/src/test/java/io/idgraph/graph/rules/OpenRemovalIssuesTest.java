@@ -52,6 +52,18 @@ class OpenRemovalIssuesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "an unsure link may have named it 30 days later", withExceptions = AssertionError.class)
+    void soDoesALoneOneOfTheThird() {
+        tenant.home.changePolicy(PolicyChange.NONE.underThirdEdition());
+        tenant.apply(link(NOW - 190 * DAY, BROWSER));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW));
+
+        tenant.apply(event(Op.EXPIRE, "cookie", NOW - 180 * DAY, BROWSER));
+
+        assertThat(tenant.resolve(BROWSER)).isNull();
+    }
+
+    @Test
     @ExpectedToFail(value = "a hash does not say which horizon covers it", withExceptions = AssertionError.class)
     void aConcealedRetractionIsFreedBeyondItsHorizon() {
         tenant.apply(

@@ -30,6 +30,19 @@ class OpenSecondContactsTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "it looks like a gift's")
+    void soDoesAnUnconfirmedSecondPhone() {
+        String guest = "email:guest@example.com";
+        tenant.apply(
+                link(NOW, ADA, "phone:+14155550101", "cookie:c"),
+                link(NOW, guest, "cookie:c"),
+                link(NOW + 1, ADA, "phone:+14155550102", "cookie:c"));
+        tenant.repair();
+
+        assertThat(tenant.together(ADA, guest)).isFalse();
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = AssertionError.class, value = "the fourth edition did not note the hold")
     void anEmailThatWasHeldBeforeTheUpgradeKeepsItsPlace() {
         String wrong = "email:wrong@example.com";

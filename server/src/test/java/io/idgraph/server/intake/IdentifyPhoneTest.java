@@ -10,8 +10,9 @@ import io.idgraph.graph.policy.Policy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An {@code identify} that updates only a phone. */
+/** An {@code identify} that does not have exactly one email. */
 class IdentifyPhoneTest {
     private static final long NOW = 1_767_225_600_000L;
     private static final String FIELDS = "'userId':'ada','traits':{'phone':'+14155552672'},'timestamp':" + NOW;
@@ -39,6 +40,16 @@ class IdentifyPhoneTest {
             })
     void nothingIsConfirmedThatMayBeSomebodyElses(String batch) {
         assertThat(isConfirmed(batch, Upgrades.NONE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a link is confirmed whole or not at all", withExceptions = AssertionError.class)
+    void herNewEmailIsConfirmedThoughTheContextHasHerFormerOne() {
+        String batch = """
+                {'batch':[{'type':'identify','userId':'ada','traits':{'email':'new@gmail.com'},
+                  'context':{'traits':{'email':'former@gmail.com'}}}]}""";
+
+        assertThat(isConfirmed(batch, Upgrades.NONE)).isTrue();
     }
 
     private static boolean isConfirmed(String batch, Upgrades upgrades) {

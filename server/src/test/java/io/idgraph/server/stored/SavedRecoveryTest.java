@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens what the recoveries of 0.4.0 wrote, each for one tenant on four shards. Change the code, never the archive. */
 @Tag("long")
@@ -42,12 +43,7 @@ class SavedRecoveryTest {
         JsonNode answers = answersIn(directory);
         try (var cluster = new TestCluster(directory, NodeSettings.defaults())) {
             TestClient admin = cluster.admin();
-            TestCluster.await(() -> admin.get(TENANT).body().contains("set_aside"));
-
-            TestCluster.await(() -> admin.post(TENANT + "/recover", "{discard: false}")
-                    .ok()
-                    .get("done")
-                    .asBoolean());
+            recover(admin);
 
             // Its giant line is set, so it comes back from its records, and its feeds begin anew.
             List<String> feeds = answers.propertyStream()
@@ -62,6 +58,27 @@ class SavedRecoveryTest {
             }
             assertThat(admin.get("/v1/tenants").ok().get("tenants")).hasSize(1);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its log lacks the giant line, and so is not replayed",
+            withExceptions = AssertionError.class)
+    void itKeepsItsLogAndChangesToo() throws IOException {
+        Path directory = unpack("0.4.0-mid-recovery.zip");
+        try (var cluster = new TestCluster(directory, NodeSettings.defaults())) {
+            recover(cluster.admin());
+
+            assertAnswers(cluster.admin(), answersIn(directory));
+        }
+    }
+
+    private static void recover(TestClient admin) {
+        TestCluster.await(() -> admin.get(TENANT).body().contains("set_aside"));
+        TestCluster.await(() -> admin.post(TENANT + "/recover", "{discard: false}")
+                .ok()
+                .get("done")
+                .asBoolean());
     }
 
     /** The upgrade and a recovery each add a policy to the log, so only the position may differ. */
