@@ -189,6 +189,17 @@ class ForkedErasuresTest extends ColdRestoreFixture {
         assertThat(served("cookie:hers")).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(value = "a copy gets only floors", withExceptions = AssertionError.class)
+    void soDoesOneInACopyThatIsRestoredMeanwhile() {
+        restoreFromBeforeArchive(() -> save(link(2, "login:ada", "cookie:hers")));
+        save(erase("e", 5, Flags.NONE));
+
+        archive.restore(RestoreFixture.one("shop", "copy", 0));
+
+        assertThat(Stream.of("login:ada", "cookie:hers").filter(one -> has("copy", one))).isEmpty();
+    }
+
     private void purgeAdaInFork() {
         restoreFromBeforeArchive(() -> save(link(2, "login:ada", "cookie:hers"), link(2, "login:bob", "cookie:his")));
         cluster.call("n0", service -> service.putTenant("shop", PolicyChange.NONE.withPurgeAfter(0)));

@@ -2,6 +2,7 @@ package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
@@ -25,6 +26,16 @@ class UnmarkedClonesTest extends LossFixture {
 
         assertThat(idOf(tenant, "cookie:kept")).isNotNull();
         write(tenant, "cookie:since");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cluster may as well have moved to the clones", withExceptions = AssertionError.class)
+    void soDoesOneThatTriesAWrite() {
+        TenantEntry tenant = tenantWithHistory(1);
+
+        drill(() -> write(tenant, "cookie:trial"));
+
+        assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isNull();
     }
 
     @ParameterizedTest
