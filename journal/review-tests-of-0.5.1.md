@@ -68,3 +68,32 @@ Each demands the new behaviour as firmly, but the old demand is a cost of that f
 | `operations.md` | A deleted name can be reused at once | Once every shard has logged the end. A deletion gets 503 while the home is stalled |
 | `operations.md` | Without the control group, unknown keys and tenants get 503 | So does a change of policy with the cluster's key, though it is saved |
 | `recovery.md` | No such wait was stated | After a power loss, all shards wait while two nodes are missing |
+
+## What became of them
+
+A second model, which wrote none of the changes either, went through the first and the last table.
+
+| Test | Now |
+|---|---|
+| `clients.ts` | It changes policies with both keys |
+| `RemadeTenantTest` | `soItDoesAfterADeletionFromAnArchive` has the level 2 case. Through the far side that `PUT` would succeed, but no way into that state was found: a restore ends no tenant that the cluster has, and a census none that has served |
+| `TestClient` | It resends only if its own thread has seen the JVM pause too |
+| `AcceptedLossTest` | The bug is [fixed](bugs/tenant-needs-the-shard-it-just-left.md), and the wait is gone |
+| `test_retry_after_is_obeyed` | It compares the whole request but for `sent_at` |
+
+Each narrower statement is now a known issue, and these tests, which are expected to fail, demand the stronger one.
+
+| Statement | Tests |
+|---|---|
+| Two replicas down | `SecondFaultTest.soItDoesAfterOneOfThemLosesPower` |
+| Sending again | `LookalikeEventsTest.anUnlinkThatIsResentAfterALossSparesANewerLink` |
+| `subject` | `LargeSubjectTest`, `RetractionWalkTest`. 0.5.0 had the same limits of size, unstated |
+| Expiry | `OpenRemovalIssuesTest.soIsTheHashOfAnExpiredBrowser` and `soDoesALoneOneOfTheThird` |
+| Introductions | `OpenSecondContactsTest.soDoesAnUnconfirmedSecondPhone`. The product keeps the statement for emails |
+| `identify` | `IdentifyPhoneTest.herNewEmailIsConfirmedThoughTheContextHasHerFormerOne`. 0.5.0 behaved the same |
+| Purge positions | `PurgedToTest.norDoesOneRedeliveryUndoHerPurge` |
+| Deletions | `RemadeTenantTest.aTenantCanBeDeletedWhileItsHomeIsOutOfReach` and the case after it |
+| Policies | `RemadeTenantTest.soItDoesAtTheFirstLevel`. The product keeps the statement at level 2 |
+| Power loss | `LateMemberTest.andOnlyThoseOfTwoMissingNodes` |
+
+Some of these contradict a test that passes, such as `theFarSideServesNoDeletedTenant`. They record what a fix has cost.

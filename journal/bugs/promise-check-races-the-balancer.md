@@ -5,5 +5,6 @@
 - **Cause:** the check chose its victims, and the balancer then moved their shard. The shard rightly served.
 - **Fix:** the fault starts over if the voters have changed. The demands on a shard that stayed are the same. It then passed 19 of 21 runs.
 - **The other two runs** had no home beyond the control group, or both faults came after the founding. The check now adds a tenant, or a third fault.
-- **`rebalancing`** once waited in vain for a third move, with `no_room` listed for two of five nodes. It now adds a node after 45 seconds without a move. That eases it: it no longer demands that five nodes make three moves by themselves. Whether `no_room` was right there was not traced.
-- **Not done:** nobody else has read these changes, and the last three were not repeated 20 times.
+- **`rebalancing`** once waited in vain for a third move, with `no_room` listed for two of five nodes. For a while it added a node after any 45 seconds without a move, which hid [a bug of the planner](long-identifiers-not-spread.md).
+- **Now** it adds that node only if the ballast has been spread, after which the manual promises no further move. While the ballast is whole, a move must begin within 90 seconds, as at first.
+- **A second model read** the changes to `absences`, and found them as strict. Its attempts are bounded, a shard that stayed meets the same demands, and a shard must still have been given up.

@@ -197,7 +197,8 @@ class ForkedErasuresTest extends ColdRestoreFixture {
 
         archive.restore(RestoreFixture.one("shop", "copy", 0));
 
-        assertThat(Stream.of("login:ada", "cookie:hers").filter(one -> has("copy", one))).isEmpty();
+        assertThat(Stream.of("login:ada", "cookie:hers").filter(one -> has("copy", one)))
+                .isEmpty();
     }
 
     private void purgeAdaInFork() {

@@ -2,7 +2,6 @@ package io.idgraph.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
@@ -13,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stopped cluster's volumes are cloned, the clones run on the same machines, and then the originals start. */
 class UnmarkedClonesTest extends LossFixture {

@@ -24,7 +24,8 @@ class RetentionTest {
         var fromNoonOfDay300 = new Retention(307 * DAY_MILLIS + DAY_MILLIS / 2, 7 * DAY_MILLIS, true);
         SavedSnapshot ofDay301 = snapshot(100, 2);
 
-        assertThat(fromNoonOfDay300.expiredAmong(List.of(snapshot(300, 1), ofDay301))).isZero();
+        assertThat(fromNoonOfDay300.expiredAmong(List.of(snapshot(300, 1), ofDay301)))
+                .isZero();
     }
 
     @Test
