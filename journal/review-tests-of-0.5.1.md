@@ -81,7 +81,7 @@ A second model, which wrote none of the changes either, went through the first a
 | `AcceptedLossTest` | The bug is [fixed](bugs/tenant-needs-the-shard-it-just-left.md), and the wait is gone |
 | `test_retry_after_is_obeyed` | It compares the whole request but for `sent_at` |
 
-Each narrower statement is now a known issue, and these tests, which are expected to fail, demand the stronger one.
+Each narrower statement but one is now a known issue, and these tests, which are expected to fail, demand the stronger one.
 
 | Statement | Tests |
 |---|---|
@@ -89,7 +89,7 @@ Each narrower statement is now a known issue, and these tests, which are expecte
 | Sending again | `LookalikeEventsTest.anUnlinkThatIsResentAfterALossSparesANewerLink` |
 | `subject` | `LargeSubjectTest`, `RetractionWalkTest`. 0.5.0 had the same limits of size, unstated |
 | Expiry | `OpenRemovalIssuesTest.soIsTheHashOfAnExpiredBrowser` and `soDoesALoneOneOfTheThird` |
-| Introductions | `OpenSecondContactsTest.soDoesAnUnconfirmedSecondPhone`. The product keeps the statement for emails |
+| Introductions | The product keeps the stronger statement again, and `OpenSecondContactsTest.soDoesAnUnconfirmedSecondPhone` passes |
 | `identify` | `IdentifyPhoneTest.herNewEmailIsConfirmedThoughTheContextHasHerFormerOne`. 0.5.0 behaved the same |
 | Purge positions | `PurgedToTest.norDoesOneRedeliveryUndoHerPurge` |
 | Deletions | `RemadeTenantTest.aTenantCanBeDeletedWhileItsHomeIsOutOfReach` and the case after it |

@@ -30,7 +30,6 @@ class OpenSecondContactsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "it looks like a gift's")
     void soDoesAnUnconfirmedSecondPhone() {
         String guest = "email:guest@example.com";
         tenant.apply(
