@@ -4,7 +4,8 @@
 - **It showed** when a sweep to 3 days was called off, the policy later became 7 days, and that part of the log was lost. `restore --yes` brought back all that had then expired.
 - **Cause:** the removals had only horizons, and a sweep below an earlier horizon raises none.
 - **Fix:** in the fifth edition a change of expiry counts as a change of the removals, whose pages end with the policy's days and position. If those are later than the log's last policy and there is no witness,
-  the restore sweeps as far as they stand by the horizon. That only adds to a sweep what the tenant's own policy had removed.
+  the restore sweeps as far as they stand by the horizon. That only adds to a sweep what the tenant's own policy removes.
+- **A first version** heeded only the last such policy. A model testing it lengthened the expiry again, and all came back. Each now counts in full, as a horizon does.
 - **Rejected:** letting those days shorten a sweep too. A finished sweep whose policy was lengthened later would then be undone, and that is the commoner case.
 - **Left, with no fix:** a sweep is called off, and its log is lost. In one history it began at a key just before Ada's cookie and took it, and in another it began just after and did not. Horizons, policies and
   counts are equal. The first restore must lack the cookie, and the second must have it. Only a record of each expired identifier tells them apart, and that is the log. The restore finishes the sweep.

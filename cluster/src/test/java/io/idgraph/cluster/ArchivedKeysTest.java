@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the archive keeps so that nothing comes back or is given out twice. */
 class ArchivedKeysTest extends BackupFixture {
@@ -37,6 +38,20 @@ class ArchivedKeysTest extends BackupFixture {
             }
         }
         assertThat(confirmed).isBetween(1, 39);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the register with the highest version counts", withExceptions = AssertionError.class)
+    void aRegisterThatUnmarkedClonesHaveLeftHidesNone() {
+        cluster.world.runFor(10_000);
+        var archive = outsider.open(URL);
+        long leapt = await(Register.newestVersion(archive, id)) + (1L << 32);
+        await(await(Register.fetch(archive, id)).orElseThrow().save(archive, id, leapt, cluster.world.random()));
+
+        revoke(leaked);
+        cluster.world.runFor(30_000);
+
+        assertThat(await(Registers.read(archive)).revoked()).contains(leaked.hash());
     }
 
     @Test

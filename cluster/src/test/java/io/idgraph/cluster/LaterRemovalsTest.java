@@ -133,13 +133,16 @@ class LaterRemovalsTest {
         assertThat(identifiersOf(fixture, copy)).hasSameSizeAs(kept).isEqualTo(kept);
     }
 
-    @Test
-    void whatExpiredBelowAWithdrawnHorizonInALostLogStaysAway() {
+    @ParameterizedTest
+    @ValueSource(ints = {7, 300})
+    void whatExpiredBelowAWithdrawnHorizonInALostLogStaysAway(int lastDays) {
         TenantEntry shop = shopWithOldCookies(1, PEOPLE);
         callOffSweep(shop, 300);
         List<String> older = fixture.store().names();
         expireCookiesAfter(7);
         cluster.world.runFor(2 * ARCHIVING_MILLIS);
+        expireCookiesAfter(lastDays);
+        cluster.world.runFor(ARCHIVING_MILLIS);
         RestoreFixture target = elsewhereWithoutLogSince(older);
 
         TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.ALL));

@@ -26,7 +26,7 @@ final class LaterExpiry {
     private Horizons ofPolicy;
     private long policyKnownAt;
 
-    /** By the removals' policy, if that is later than the log's last. */
+    /** By the removals' policies that are later than the log's last. Like a horizon there, each counts in full. */
     private Horizons pastLog = Horizons.NONE;
 
     /** Takes the stand-in's own horizons and policy. */
@@ -54,8 +54,7 @@ final class LaterExpiry {
         if (expiry != null
                 && expiry.position() >= policyKnownAt
                 && later.witnesses().isEmpty()) {
-            policyKnownAt = expiry.position();
-            pastLog = SweepSearch.horizonsAt(expiry.daysByType(), nowMillis);
+            pastLog = pastLog.raisedTo(SweepSearch.horizonsAt(expiry.daysByType(), nowMillis));
         }
     }
 
