@@ -66,6 +66,6 @@ record MeantTenant(IdentityService service, Administration administration) {
         return new HttpError(
                 410,
                 "tenant_deleted",
-                "the tenant " + call.tenant() + " that you saw has been deleted, so nothing was done");
+                "the tenant " + call.tenant() + " that you saw has been deleted, so this attempt did nothing");
     }
 }
