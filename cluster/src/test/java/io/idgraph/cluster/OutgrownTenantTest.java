@@ -15,14 +15,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A tenant fills three of five nodes before the planner's next round. */
+/** A tenant fills three nodes before the planner's next round. */
 @Tag("long")
 class OutgrownTenantTest {
-    private final TestCluster cluster = new TestCluster(NodeSettings.defaults(), 32L << 20, 5);
+    private TestCluster cluster;
     private int links;
 
     @Test
     void oneWithLongIdentifiersIsSpreadSinceThatAddsLittleToIt() {
+        cluster = new TestCluster(NodeSettings.defaults(), 32L << 20, 5);
         cluster.world.runFor(60_000);
         TenantEntry tenant = cluster.put("t", 1);
         addNeighboursOnTheOtherNodes(tenant);
@@ -41,6 +42,27 @@ class OutgrownTenantTest {
         assertThat(shardsOf(tenant)).hasSizeGreaterThan(2);
         assertThat(write(tenant)).isNull();
         assertThat(view().problems().toString()).doesNotContain("no_room");
+    }
+
+    @Test
+    void aFourthNodeIsEnoughOnceTheDisksHaveRoom() {
+        cluster = new TestCluster(NodeSettings.defaults(), 20L << 20);
+        TenantEntry tenant = cluster.put("t", 1);
+        while (write(tenant) == null) {
+            cluster.world.runFor(300);
+        }
+        List<Machine> founders = cluster.nodeMachines();
+        founders.forEach(machine -> machine.drive().fill(200 << 20));
+        cluster.world.addMachine("n3");
+        cluster.start("n3");
+        cluster.world.runFor(60_000);
+        assertThat(shardsOf(tenant)).hasSize(1);
+
+        founders.forEach(machine -> machine.drive().makeRoom());
+        cluster.world.runFor(60_000);
+
+        assertThat(shardsOf(tenant)).hasSize(4);
+        assertThat(write(tenant)).isNull();
     }
 
     /** As if the tenant's shard had shed them. */

@@ -166,7 +166,8 @@ final class Reports {
         for (Report report : recent(now)) {
             leadsOf(report)
                     .forEach(lead -> leaders.put(
-                            lead.group(), new Leadership(report.info().id(), lead.settled(), lead.laggards())));
+                            lead.group(),
+                            new Leadership(report.info().id(), lead.settled(), lead.laggards(), isShortOfDisk(lead))));
         }
         return Observations.ofNodes(health, leaders);
     }
@@ -178,6 +179,14 @@ final class Reports {
                         .map(problem ->
                                 new ClusterView.NodeProblem(report.info().id(), problem)))
                 .toList();
+    }
+
+    private boolean isShortOfDisk(Report.Lead lead) {
+        return lead.voters().stream()
+                        .map(heard::get)
+                        .filter(last -> last != null && last.report().hasLowDisk())
+                        .count()
+                > 1;
     }
 
     private Health healthOf(String node, long now) {

@@ -35,6 +35,9 @@ public record Report(
     /** The kind of problem for which the control leader rebuilds a node's replicas, as if it were silent. */
     public static final String DISK_FAILED = "disk_failed";
 
+    /** The kind for which the control leader moves no tenant to a shard that has two such nodes. */
+    public static final String DISK_LOW = "disk_low";
+
     /**
      * A group that the node leads.
      *
@@ -51,7 +54,15 @@ public record Report(
             List<String> laggards) {}
 
     public boolean hasFailedDisk() {
-        return problems.stream().anyMatch(problem -> problem.kind().equals(DISK_FAILED));
+        return has(DISK_FAILED);
+    }
+
+    public boolean hasLowDisk() {
+        return has(DISK_LOW);
+    }
+
+    private boolean has(String kind) {
+        return problems.stream().anyMatch(problem -> problem.kind().equals(kind));
     }
 
     public static Report read(ByteReader in) {

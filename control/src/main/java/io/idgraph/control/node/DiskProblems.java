@@ -15,7 +15,7 @@ final class DiskProblems {
     private static final Problem FULL =
             new Problem("disk_full", "its disk is full, so it saves nothing. Free some space, or enlarge the disk");
     private static final Problem LOW = new Problem(
-            "disk_low",
+            Report.DISK_LOW,
             "its disk is nearly full, and a shard with two such disks refuses links. Free some space, or enlarge the disk."
                     + " New nodes may not help, since sending a replica takes space too");
     private static final Problem FLAKY = new Problem(

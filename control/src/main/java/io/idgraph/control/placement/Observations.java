@@ -33,8 +33,12 @@ public record Observations(
         MoveWatch.Delays delays) {
     public static final Observations NONE = ofNodes(Map.of(), Map.of());
 
-    /** Who leads a shard, whether its replicas are all in place, and which of them cannot keep up. */
-    public record Leadership(String node, boolean settled, List<String> laggards) {
+    /** Who leads a shard, whether its replicas are all in place, which cannot keep up, and whether their disks refuse records. */
+    public record Leadership(String node, boolean settled, List<String> laggards, boolean isShortOfDisk) {
+        public Leadership(String node, boolean settled, List<String> laggards) {
+            this(node, settled, laggards, false);
+        }
+
         public Leadership(String node, boolean settled) {
             this(node, settled, List.of());
         }

@@ -48,6 +48,8 @@ final class PlannedShard {
     /** The nodes whose replicas cannot keep up with its writes. */
     final List<String> laggards;
 
+    final boolean isShortOfDisk;
+
     private final boolean settled;
 
     PlannedShard(
@@ -62,6 +64,7 @@ final class PlannedShard {
         this.leader = leader;
         settled = lead != null && lead.settled();
         laggards = lead == null ? List.of() : lead.laggards();
+        isShortOfDisk = lead != null && lead.isShortOfDisk();
         moving = entry.isMoving();
     }
 

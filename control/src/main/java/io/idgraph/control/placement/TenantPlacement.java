@@ -42,6 +42,8 @@ final class TenantPlacement {
         this.layout = layout;
         targets = cell.soundShards().stream()
                 .filter(shard -> shard.hosts.stream().allMatch(Host::isMember))
+                // A move there would stop halfway, and keep its room on every node meanwhile.
+                .filter(shard -> !shard.isShortOfDisk)
                 .toList();
     }
 
