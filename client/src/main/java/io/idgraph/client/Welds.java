@@ -103,12 +103,22 @@ final class Welds {
     private static Retrial retrialOf(Touched profile, Set<String> known) {
         Stream<Held> welds = profile.welds.stream().map(weld -> new Held(weld.pair(), weld.position()));
         Stream<Held> rivals = rivalsIn(profile).filter(rival -> known.containsAll(rival.pair()));
+        long firstRival = rivalsIn(profile).mapToLong(Held::position).min().orElse(Long.MAX_VALUE);
         return new Retrial(
-                profile.welds,
+                profile.welds.stream().map(weld -> withPlace(weld, firstRival)).toList(),
                 Stream.concat(welds, rivals)
                         .sorted(Comparator.comparingLong(Held::position))
                         .map(Held::pair)
                         .toList());
+    }
+
+    /** A login's own pair with an email, from before any rival, would have made that its first without the range too. */
+    private static Weld withPlace(Weld weld, long firstRival) {
+        if (!haveLoginAndEmail(weld.pair()) || weld.position() >= firstRival) {
+            return weld;
+        }
+        List<String> was = Stream.concat(weld.was().stream(), Stream.of("first")).toList();
+        return new Weld(weld.pair(), weld.position(), weld.isWithin(), weld.wasHeld(), was);
     }
 
     /** The pairs that only the wrong merge may have held. At level 1 there is no hold, so a retry would link them inside it. */

@@ -203,6 +203,35 @@ class RevertRetriesTest extends RevertStory {
         assertThat(graph.together(ADA, EVE)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEmailThatAnotherKeyNamedWithHerLoginStaysIfNoneWasHeldBefore(boolean isFirst) {
+        graph.link(GOOD, ADA, BROWSER);
+        long from = graph.link(BAD, HERS, BROWSER);
+        graph.link(GOOD, ADA, isFirst ? HERS : EVE);
+        graph.link(GOOD, ADA, isFirst ? EVE : HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isEqualTo(isFirst);
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void itStaysThroughASecondRunAfterAPart() {
+        graph.link(GOOD, ADA, BROWSER);
+        graph.link(GOOD, HERS, BROWSER);
+        long from = graph.link(BAD, ADA, "cookie:c2");
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, ADA, EVE);
+        revertFrom(from);
+        graph.link(GOOD, BOB, BROWSER);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
     @Test
     void anIntroductionIsProvisionalAgainThoughAGiftWasHeldAndANewerPairGoesFirst() {
         graph.link(GOOD, ADA, BROWSER);

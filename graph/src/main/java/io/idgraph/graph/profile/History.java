@@ -24,10 +24,10 @@ public final class History {
     /** An unsure link has named this login or email, so its seen time may be ahead. */
     public static final long SEEN_UNSURE = 1 << 19;
 
-    /** Its match may have come first only through a pair that was reverted. Like the next three, it is never cleared. */
+    /** Its match may have come first only through a pair that was reverted. */
     public static final long DISTRUSTS_MATCH = 1L << 60;
 
-    /** This login has named an email that somebody else had first. */
+    /** This login has named an email that somebody else had first. Like the next two, it is never cleared. */
     public static final long LOST_EMAIL = 1L << 61;
 
     /** An email was held apart from this login as unconfirmed, or this email from a login that had none. */

@@ -66,7 +66,8 @@ final class Cutter {
 
     /** Repair is not told, since the revert retries the pairs itself, in the order in which they came. */
     void hold(EventCursor event) {
-        boolean wasDeferred = RevertId.of(event, home.edition()).says(Was.DEFERRED);
+        RevertId id = RevertId.of(event, home.edition());
+        boolean wasDeferred = id.says(Was.DEFERRED);
         forEachPair((a, b) -> {
             Claim claim = claims.of(a, b);
             if (claim != null && claim.is(Claim.CUT)) {
@@ -75,6 +76,10 @@ final class Cutter {
                 retries.noteWaiting(a.draft());
                 claims.hold(a, b, claim, claim.partedBy(home.position()).with(Claim.DEFERRED, wasDeferred));
                 removeEdge(a, b);
+                if (id.saysFirst() && Joiner.areMatched(a, b)) {
+                    trustMatch(a);
+                    trustMatch(b);
+                }
             }
         });
         retries.splitAndPassOn();
@@ -163,6 +168,10 @@ final class Cutter {
             profiles.willChange(end.draft());
             profile.setHistory(person, history | History.DISTRUSTS_MATCH);
         }
+    }
+
+    private static void trustMatch(End end) {
+        end.profile().setHistory(end.member, end.history() & ~History.DISTRUSTS_MATCH);
     }
 
     private void reintroduce(End end) {

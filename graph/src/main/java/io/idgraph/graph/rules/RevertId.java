@@ -29,6 +29,11 @@ record RevertId(List<String> words) {
         return words.contains("new");
     }
 
+    /** Whether the pair came before any that was held beside it. */
+    boolean saysFirst() {
+        return words.contains("first");
+    }
+
     boolean says(Was state) {
         return words.contains(state.word());
     }

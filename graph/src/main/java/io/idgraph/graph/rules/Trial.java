@@ -178,7 +178,12 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
         }
         long emails = waits | (lostItsEmail(claim.reason()) ? 0 : History.LOST_EMAIL);
         return (gainsItsFirst(Kind.EMAIL, own, other) && waitsForAnother(own, other, emails))
-                || (gainsItsFirst(Kind.PHONE, own, other) && own.person().is(History.HELD_PHONE));
+                || (gainsItsFirst(Kind.PHONE, own, other) && own.person().is(History.HELD_PHONE) && !regainsIntroduced(own, other));
+    }
+
+    /** Her first phone may have left with that email, when the held one parted them. */
+    private static boolean regainsIntroduced(Party own, Party other) {
+        return own.person().is(History.INTRODUCED) && !waitsForAnother(own, other, History.INTRODUCED);
     }
 
     private static boolean waitsForAnother(Party own, Party other, long anyOfFlags) {

@@ -271,7 +271,6 @@ class LookalikeEventsTest {
         assertThat(tenant.together(old[0], old[1])).isFalse();
     }
 
-    /** Positions leap at every restore or recovery. */
     /** So no later rule can tell its redelivery from the first delivery of another. */
     @Test
     void theFourthEditionKeptNoTraceOfWhichLinkASuppressedFillerDropped() {
@@ -287,6 +286,7 @@ class LookalikeEventsTest {
         return old.state();
     }
 
+    /** Positions leap at every restore or recovery. */
     private LocalTenant recovered() {
         LocalTenant copy = tenant.restoredCopy();
         copy.home.skipTo(1L << 32, copy.home.lastId());

@@ -57,9 +57,13 @@ final class Claim {
 
     /** For a pair that a revert has unlinked. */
     void restoreIntroduction() {
-        if (second.equals(first.match) && first.equals(second.match)) {
+        if (isOfMatches()) {
             ends().forEach(end -> end.introduced = true);
         }
+    }
+
+    boolean isOfMatches() {
+        return second.equals(first.match) && first.equals(second.match);
     }
 
     boolean isLinked() {

@@ -107,6 +107,10 @@ final class Member {
                 && (heldContacts.contains("email") || heldContacts.contains("login") || !lostContacts.isEmpty());
     }
 
+    void trustMatch() {
+        distrustsMatch = false;
+    }
+
     boolean trustsAsMatch(@Nullable Member other) {
         return !distrustsMatch && Objects.equals(other, match);
     }

@@ -386,6 +386,9 @@ public final class Model {
                 .toList();
         links.forEach(link -> claims.hold(link, HoldReason.SHARED));
         links.forEach(link -> link.deferred = event.saysItWas("deferred"));
+        links.stream()
+                .filter(link -> event.saysItWas("first") && link.isOfMatches())
+                .forEach(link -> link.ends().forEach(Member::trustMatch));
         profiles.disconnect(links);
         return Outcome.of(Status.APPLIED);
     }
