@@ -117,7 +117,8 @@ final class Welds {
         if (!haveLoginAndEmail(weld.pair()) || weld.position() >= firstRival) {
             return weld;
         }
-        List<String> was = Stream.concat(weld.was().stream(), Stream.of("first")).toList();
+        List<String> was =
+                Stream.concat(weld.was().stream(), Stream.of("first")).toList();
         return new Weld(weld.pair(), weld.position(), weld.isWithin(), weld.wasHeld(), was);
     }
 

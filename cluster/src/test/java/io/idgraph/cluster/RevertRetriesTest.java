@@ -233,6 +233,18 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
+    @ExpectedToFail(value = "welds are retried before their event's other pairs", withExceptions = AssertionError.class)
+    void oneEventsPairsAreRetriedStrongestFirst() {
+        graph.link(GOOD, BOB, "card:1");
+        long from = graph.link(BAD, BOB, HERS);
+        graph.link(GOOD, ADA, HERS, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
     void anIntroductionIsProvisionalAgainThoughAGiftWasHeldAndANewerPairGoesFirst() {
         graph.link(GOOD, ADA, BROWSER);
         graph.link(GOOD, EVE, BROWSER);

@@ -178,7 +178,9 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
         }
         long emails = waits | (lostItsEmail(claim.reason()) ? 0 : History.LOST_EMAIL);
         return (gainsItsFirst(Kind.EMAIL, own, other) && waitsForAnother(own, other, emails))
-                || (gainsItsFirst(Kind.PHONE, own, other) && own.person().is(History.HELD_PHONE) && !regainsIntroduced(own, other));
+                || (gainsItsFirst(Kind.PHONE, own, other)
+                        && own.person().is(History.HELD_PHONE)
+                        && !regainsIntroduced(own, other));
     }
 
     /** Her first phone may have left with that email, when the held one parted them. */

@@ -97,7 +97,8 @@ record Holds(Policy policy) {
                                 person.heldContacts.stream(),
                                 person.lostContacts.stream().filter(_ -> !claim.hasLostAnEmail()))
                         .filter(kind -> end.profile.count(kind) == 0 && other.count(kind) > 0)
-                        .anyMatch(kind -> (kind.equals("phone") && !person.introduced) || !person.trustsAsMatch(personOf(other)));
+                        .anyMatch(kind ->
+                                (kind.equals("phone") && !person.introduced) || !person.trustsAsMatch(personOf(other)));
     }
 
     private static @Nullable Member personOf(Profile profile) {
