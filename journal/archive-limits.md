@@ -6,8 +6,8 @@ Each of these has two histories that leave the same bytes. Two earlier arguments
 **The whole archive goes back,** with the objects that were deleted since. That is byte for byte the archive of a cluster
 that died then, which must be restored unasked. While the cluster runs, `verify` compares the archive with the shards.
 
-**The log of a sweep that was called off is lost, and no later state of the tenant is left.** Nothing else says
-[whom it took](bugs/lost-change-of-expiry.md).
+**The log of a sweep that was called off is lost, and no later state of the tenant is left.** Nothing else that is archived says
+[whom it took](bugs/lost-change-of-expiry.md), though the keys of its walk nearly would.
 
 **An abandoned archive returns unmarked.** See [its bug](bugs/revoked-key-returns-from-left-archive.md).
 
@@ -16,5 +16,5 @@ its way. The field must rise in the first case and not in the second. This one c
 harmless. Names without nonces and a tombstone for each would do it, but those could never be deleted: 17,000 a day for
 each shard. Encrypting the log with keys that pruning destroys would too, and is a new archive format. Tombstones only for
 uploads without an answer would be few, but a successor would need each name committed beforehand, and a duplicate of an
-answered request would still pass. None was built. A [leader that wakes](bugs/sleeping-leader-uploads-purged-values.md) no longer begins such an upload. A late
+answered request would still pass. None was built, nor was an upload [that pruning can abort](bugs/late-upload-passes-purge.md). A [leader that wakes](bugs/sleeping-leader-uploads-purged-values.md) no longer begins such an upload. A late
 object goes with the next pass of the pruner that reaches its date.

@@ -5,5 +5,6 @@
 - **Two histories.** A leader sends an object with her values, gets no answer, and dies. Its successor uploads the same records, and they are pruned in time. In one history the request was dropped. In the other a
   proxy or a file server still holds it. Every node, disk and listing is the same for as long as it is held. The field must rise within `--keep` in the first, and must not rise in the second. So no rule for the field is right.
 - **Considered, and not built:** having a purge wait for each node's open uploads, or having a late uploader delete its object. In those histories the uploader is dead, so neither changes them or the test.
-- **What could fix it** is [an archive in which a late object is harmless](../archive-limits.md): a log under keys that pruning destroys. That is a new format with a new way to lose the whole log, and was not tried.
+- **That does not rule out a fix,** as a second model showed. An upload could be made refusable with no change of format: pruning could abort a multipart upload, or remove the folder of a temporary
+  file. [A log under keys that pruning destroys](../archive-limits.md) would do too. None was tried.
 - **Test:** `PurgeTest.anUploadThatLandsAfterThePurgeBringsNoValueBack` is expected to fail.

@@ -7,7 +7,8 @@
   the restore sweeps as far as they stand by the horizon. That only adds to a sweep what the tenant's own policy removes.
 - **A first version** heeded only the last such policy. A model testing it lengthened the expiry again, and all came back. Each now counts in full, as a horizon does.
 - **Rejected:** letting those days shorten a sweep too. A finished sweep whose policy was lengthened later would then be undone, and that is the commoner case.
-- **Left, with no fix:** a sweep is called off, and its log is lost. In one history it began at a key just before Ada's cookie and took it, and in another it began just after and did not. Horizons, policies and
-  counts are equal. The first restore must lack the cookie, and the second must have it. Only a record of each expired identifier tells them apart, and that is the log. The restore finishes the sweep.
+- **Left:** a sweep is called off, and its log is lost. In one history it began at a key just before Ada's cookie and took it, and in another it began just after and did not. Horizons, policies and
+  counts are equal. The first restore must lack the cookie, and the second must have it. The restore finishes the sweep. I took that for a limit, but a second model showed
+  that archiving the walk's first and last key would tell them apart, except for profiles that moved meanwhile. That was not tried.
 - **Cost:** a few bytes in each page of removals, and one small object for each change of expiry.
 - **Tests:** `LaterRemovalsTest.whatExpiredBelowAWithdrawnHorizonInALostLogStaysAway`. `aSweepThatWasCalledOffInALostLogIsNotFinished` is expected to fail.
