@@ -31,4 +31,4 @@ only lists it as a held partner. Three scenarios of `thefts.txt` had forbidden t
 The same part already followed from `P2 C` alone. A gift that names a second phone now has the cost above. See "So it does at a second phone that comes unconfirmed" in `weak-pairs.txt`.
 
 **It caused a split,** which a model found on real nodes. After `L C`, `E P1 C` and `E P2 C`, a plain `L E` was held, since E brought a phone and L had had one held. An introduced match now passes that, as the next scenario shows.
-So it can bring a phone that it gained after P1 was retracted. Her own `L P3` still waits for confirming, and so does a card with another email after a reverted introduction.
+So it can bring a phone that it gained after P1 was retracted. Her own `L P3` still waits for confirming, and so does a card with another email after a reverted introduction, which 0.5.0 let join: `RevertRetriesTest.soDoesOneThatHerCardBrings`, expected to fail. That is kept, since the same rule keeps a gift's recipient out.

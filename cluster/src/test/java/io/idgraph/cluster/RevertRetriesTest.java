@@ -72,6 +72,18 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
+    @ExpectedToFail(value = "her login stays introduced to the stranger", withExceptions = AssertionError.class)
+    void soDoesOneThatHerCardBrings() {
+        graph.link(GOOD, EVE, BROWSER);
+        revertFrom(graph.link(BAD, ADA, BROWSER));
+
+        graph.link(GOOD, HERS, "card:1");
+        graph.link(GOOD, ADA, "card:1");
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
     @ExpectedToFail(value = "a revert takes no confirmation back", withExceptions = AssertionError.class)
     void friendsWhomOnlyALimitHeldStayOut() {
         List<String> friends = IntStream.range(0, 8)
