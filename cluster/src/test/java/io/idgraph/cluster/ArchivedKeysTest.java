@@ -41,17 +41,34 @@ class ArchivedKeysTest extends BackupFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the register with the highest version counts", withExceptions = AssertionError.class)
     void aRegisterThatUnmarkedClonesHaveLeftHidesNone() {
-        cluster.world.runFor(10_000);
-        var archive = outsider.open(URL);
-        long leapt = await(Register.newestVersion(archive, id)) + (1L << 32);
-        await(await(Register.fetch(archive, id)).orElseThrow().save(archive, id, leapt, cluster.world.random()));
+        leaveAClonesRegister();
 
         revoke(leaked);
         cluster.world.runFor(30_000);
 
-        assertThat(await(Registers.read(archive)).revoked()).contains(leaked.hash());
+        assertThat(registers().revoked()).contains(leaked.hash());
+        assertThat(registers().find("t", 0).getFirst().keys()).containsExactly(kept);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the register with the highest version counts", withExceptions = AssertionError.class)
+    void norDoesItHideALaterTenant() {
+        leaveAClonesRegister();
+
+        cluster.put("later", 1);
+        cluster.world.runFor(30_000);
+
+        assertThat(await(Register.fetch(outsider.open(URL), id)).orElseThrow().tenants())
+                .extracting(Register.Tenant::name)
+                .contains("later");
+    }
+
+    private void leaveAClonesRegister() {
+        cluster.world.runFor(10_000);
+        var archive = outsider.open(URL);
+        long leapt = await(Register.newestVersion(archive, id)) + (1L << 32);
+        await(await(Register.fetch(archive, id)).orElseThrow().save(archive, id, leapt, cluster.world.random()));
     }
 
     @Test

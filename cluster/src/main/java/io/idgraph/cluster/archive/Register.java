@@ -13,11 +13,14 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,9 @@ public record Register(
     private static final int COPIES = 2;
 
     private static final int LISTINGS_MAX = 5;
+
+    /** Unmarked clones can leave versions above the cluster's own. A store that refuses deletes has too many to read all. */
+    private static final int VERSIONS_READ = 4;
 
     /**
      * A name, and whose snapshots and log it stands for.
@@ -74,7 +80,10 @@ public record Register(
                 .toList();
     }
 
-    /** The cluster's newest, or none if it has archived nothing. It never falls back on an older one, which lacks revocations. */
+    /**
+     * The cluster's newest with the revocations of those below it, or none if it has archived nothing. It never falls back on
+     * an older one, which lacks revocations.
+     */
     public static CompletableFuture<Optional<Register>> fetch(Archive archive, long cluster) {
         return fetch(archive, cluster, LISTINGS_MAX);
     }
@@ -136,18 +145,39 @@ public record Register(
                         ? fetch(archive, cluster, listingsLeft - 1)
                         : requireNoTenants(archive, cluster);
             }
-            String newest = all.getLast().substring(0, all.getLast().indexOf('-'));
-            List<String> copies = all.stream()
-                    .filter(child -> child.startsWith(newest))
-                    .map(child -> folder + child)
-                    .toList();
+            List<List<String>> versions = List.copyOf(all.stream()
+                            .map(child -> folder + child)
+                            .collect(Collectors.groupingBy(
+                                    copy -> copy.substring(0, copy.lastIndexOf('-')),
+                                    TreeMap::new,
+                                    Collectors.toList()))
+                            .values())
+                    .reversed();
+            CompletableFuture<Optional<Register>> newest = firstReadable(archive, versions.getFirst());
+            for (List<String> lower : versions.subList(1, Math.min(versions.size(), VERSIONS_READ))) {
+                newest = newest.thenCompose(register -> register.orElseThrow().withRevocationsOf(archive, lower));
+            }
             // A running cluster may have replaced it since the listing.
-            return firstReadable(archive, copies)
-                    .exceptionallyCompose(
-                            thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND && listingsLeft > 1
-                                    ? fetch(archive, cluster, listingsLeft - 1)
-                                    : CompletableFuture.failedFuture(thrown));
+            return newest.exceptionallyCompose(
+                    thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND && listingsLeft > 1
+                            ? fetch(archive, cluster, listingsLeft - 1)
+                            : CompletableFuture.failedFuture(thrown));
         });
+    }
+
+    /** A lower version is nearly always just waiting to be deleted, so it may be gone or damaged. */
+    private CompletableFuture<Optional<Register>> withRevocationsOf(Archive archive, List<String> copies) {
+        return firstReadable(archive, copies)
+                .thenApply(lower -> lower.map(this::withRevocationsOf))
+                .exceptionally(Futures.fallingBackTo(() -> Optional.of(this)));
+    }
+
+    private Register withRevocationsOf(Register other) {
+        Set<KeyHash> both = new LinkedHashSet<>(revoked);
+        both.addAll(other.revoked);
+        List<KeyEntry> valid =
+                keys.stream().filter(key -> !both.contains(key.hash())).toList();
+        return new Register(isLone, tenants, valid, List.copyOf(both), deleted, coldEras);
     }
 
     private static CompletableFuture<Optional<Register>> firstReadable(Archive archive, List<String> copies) {
