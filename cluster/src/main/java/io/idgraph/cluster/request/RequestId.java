@@ -18,7 +18,7 @@ public record RequestId(int node, long life, long number, long oldestOpen) {
     private static final long FIRST_DATED = 1L << 48;
 
     static long firstNumberAt(long millis) {
-        return millis / 1_000 << BITS_PER_SECOND;
+        return (millis / 1_000) << BITS_PER_SECOND;
     }
 
     static boolean isDated(long number) {
