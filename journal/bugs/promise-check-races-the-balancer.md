@@ -8,3 +8,4 @@
 - **`rebalancing`** once waited in vain for a third move, with `no_room` listed for two of five nodes. For a while it added a node after any 45 seconds without a move, which hid [a bug of the planner](long-identifiers-not-spread.md).
 - **Now** it adds that node only if the ballast has been spread, after which the manual promises no further move. While the ballast is whole, a move must begin within 90 seconds, as at first.
 - **A second model read** the changes to `absences`, and found them as strict. Its attempts are bounded, a shard that stayed meets the same demands, and a shard must still have been given up.
+- **Not done:** neither check was repeated 20 times since. `absences` passed two runs of two. `rebalancing` passed every step in three, one of which was made to add its node. In one of them five lookups with short timeouts took 1.2 to 2.2 seconds and failed `timing`, at a load of up to 200 on 32 cores.
