@@ -64,6 +64,17 @@ class ArchivedKeysTest extends BackupFixture {
                 .contains("later");
     }
 
+    @Test
+    void aDamagedRegisterBelowItStopsTheReader() {
+        leaveAClonesRegister();
+        revoke(leaked);
+        cluster.world.runFor(30_000);
+
+        objects(ArchivePaths.registers(id)).stream().sorted().limit(2).forEach(store::cutShort);
+
+        assertThatThrownBy(this::registers).hasMessageContaining("fails its checksum");
+    }
+
     private void leaveAClonesRegister() {
         cluster.world.runFor(10_000);
         var archive = outsider.open(URL);

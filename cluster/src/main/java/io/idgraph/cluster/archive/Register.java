@@ -165,11 +165,13 @@ public record Register(
         });
     }
 
-    /** A lower version is nearly always just waiting to be deleted, so it may be gone or damaged. */
+    /** A lower version is nearly always just waiting to be deleted, so it may be gone by now. */
     private CompletableFuture<Optional<Register>> withRevocationsOf(Archive archive, List<String> copies) {
         return firstReadable(archive, copies)
                 .thenApply(lower -> lower.map(this::withRevocationsOf))
-                .exceptionally(Futures.fallingBackTo(() -> Optional.of(this)));
+                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND
+                        ? CompletableFuture.completedFuture(Optional.of(this))
+                        : CompletableFuture.failedFuture(thrown));
     }
 
     private Register withRevocationsOf(Register other) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +47,6 @@ class SimulationTest {
                         "in a log: CONCEAL",
                         "windows borrowed from another loop",
                         "hurried steps of sweeps",
-                        "replicas admitted by a parting word",
                         "values found before their purge",
                         "searches of the disks after a purge",
                         "searches of the archive after a purge",
@@ -54,6 +54,16 @@ class SimulationTest {
                 .containsAll(Stream.of("BLOCK", "PART", "RETRY")
                         .map(op -> "in a log: automatic " + op)
                         .toList());
+    }
+
+    /** Only one seed in 35 meets it, so no short range does so on every commit. */
+    @Test
+    @Tag("long")
+    void laterSeedsKeepEveryPromiseUntilOneAdmitsAReplicaByAPartingWord() {
+        assertThat(LongStream.rangeClosed(SEEDS + 1, 7 * SEEDS)
+                        .mapToObj(seed -> happenedIn(List.of(Simulation.run(seed, null)), "./idgraph simulate replay "))
+                        .anyMatch(happened -> happened.contains("replicas admitted by a parting word")))
+                .isTrue();
     }
 
     @Test
