@@ -38,6 +38,9 @@ final class Welds {
         final Map<List<String>, Weld> linkedSince = new LinkedHashMap<>();
         final Set<List<String>> introductions = new HashSet<>();
         final Map<List<String>, Held> heldSince = new LinkedHashMap<>();
+        /** The log lists an event's pairs strongest first, as the rules tried them. */
+        final Map<Held, Integer> turns = new HashMap<>();
+
         final FormerLinks formerLinks = new FormerLinks();
         final List<Weld> welds = new ArrayList<>();
         long firstWrong = Long.MAX_VALUE;
@@ -100,14 +103,15 @@ final class Welds {
         return welded.stream().map(profile -> retrialOf(profile, known)).toList();
     }
 
-    private static Retrial retrialOf(Touched profile, Set<String> known) {
+    private Retrial retrialOf(Touched profile, Set<String> known) {
         Stream<Held> welds = profile.welds.stream().map(weld -> new Held(weld.pair(), weld.position()));
         Stream<Held> rivals = rivalsIn(profile).filter(rival -> known.containsAll(rival.pair()));
         long firstRival = rivalsIn(profile).mapToLong(Held::position).min().orElse(Long.MAX_VALUE);
         return new Retrial(
                 profile.welds.stream().map(weld -> withPlace(weld, firstRival)).toList(),
                 Stream.concat(welds, rivals)
-                        .sorted(Comparator.comparingLong(Held::position))
+                        .sorted(Comparator.comparingLong(Held::position)
+                                .thenComparingInt(held -> profile.turns.getOrDefault(named(held), 0)))
                         .map(Held::pair)
                         .toList());
     }
@@ -295,7 +299,14 @@ final class Welds {
     private void noteHeld(Held held) {
         profilesOf(held.pair())
                 .filter(profile -> suspected.contains(profile) && profile.firstWrong <= held.position())
-                .forEach(profile -> profile.heldSince.putIfAbsent(names.of(held.pair()), held));
+                .forEach(profile -> {
+                    profile.heldSince.putIfAbsent(names.of(held.pair()), held);
+                    profile.turns.putIfAbsent(named(held), profile.turns.size());
+                });
+    }
+
+    private Held named(Held held) {
+        return new Held(names.of(held.pair()), held.position());
     }
 
     private void date(Touched profile, LogEntry entry, List<String> pair, long linkedUntil) {

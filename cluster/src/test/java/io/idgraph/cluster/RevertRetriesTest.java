@@ -245,7 +245,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "welds are retried before their event's other pairs", withExceptions = AssertionError.class)
     void oneEventsPairsAreRetriedStrongestFirst() {
         graph.link(GOOD, BOB, "card:1");
         long from = graph.link(BAD, BOB, HERS);
