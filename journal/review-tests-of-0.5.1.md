@@ -97,3 +97,24 @@ Each narrower statement but one is now a known issue, and these tests, which are
 | Power loss | `LateMemberTest.andOnlyThoseOfTwoMissingNodes` |
 
 Some of these contradict a test that passes, such as `theFarSideServesNoDeletedTenant`. They record what a fix has cost.
+
+## The last changes
+
+A third model, which wrote none of these, compared their assertions over `2aa3f72b..8f95d920`. It took `thefts.txt` from `5edda3a4`, and
+`rebalancing.check.ts` from `492bf4b3`. It ran only `MemorySharesTest` and `RestartedGatewayTest`.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `SimulationTest` | Weaker in one demand | The 60 seeds still keep every promise. A parting word must now be met in one of 360 later seeds, and only among the `long` tests, so a rate that fell sixfold could pass. It cannot be put back without choosing seeds |
+| `rebalancing.check.ts` | Weaker in one demand | Each of three moves had to begin unaided within 90 seconds. Once the ballast is spread, a node is added after 45, and the move has 90 more. So a planner that stops after that spreading passes. Each fault still follows a move's start, and the final demands stay. Not put back: the old wait has failed on nodes without room |
+| `MemorySharesTest.oneThatGrewPastItsRoomInOneBurstIsRefused` | Lost, and back | It demanded that a hub which outgrew its reserve is refused, and a neighbour then writes. That state [is still reached](bugs/concurrent-senders-outgrow-block-reserve.md), so `oneThatTheyGrewPastItsRoom…` demands it again |
+| Its `aStarThatGrewInOneBurstCanBeBlocked` | Unchanged, but shows less than its name | It lost its †, yet the same block is refused two seconds later. That case is now † |
+| `RestartedGatewayTest` | As strict, after an addition | The three old cases ran only without dates, as at level 1, and now run with them too. The two that lost their † have the same assertions, but hold only at level 2 |
+| `ManyHeldPairsTest.aSplitThatAPartOvertakes…` | As strict about retries. Its old events are reversed by a fix | A confirmed link meets the same two assertions. The unconfirmed one must now stay apart, as the manual of 0.5.0 says |
+| `thefts.txt`, three scenarios | Reversed by a fix | `L1=E1` after a gift became `L1/E1`, as that manual says too. Each merge that was forbidden still is, and `E1/E2` is new. The cost is a split until her next plain link |
+| `WarehouseFilesTest` | Reversed by a fix | `import` said that the rows "were not saved", and now that they "may not have been", even where every attempt was refused. The count, exit code and data are demanded as before |
+| `GrownClusterLossTest` | Stricter | It loses a †, and gains writes, an erasure and a move back |
+| `AcceptedLossTest` | Stricter | The wait of 5 seconds is gone |
+| `ShortageEndsTest` | As strict | Cases are added. The old ones keep their padding of 470 |
+| `TestClient` | Stricter, but not as in 0.5.0 | A "stood still" is resent only if the JVM has paused for 100 ms since 3 seconds before the call. On a busy machine that can still excuse a wrong one |
+| `test_faults.py` | As strict | The stub also answers the read of the tenant's ID. The held request is still the unlink, which must get 503 and cut nothing |

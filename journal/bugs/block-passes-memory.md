@@ -56,4 +56,4 @@ takes under a quarter of the room. Blocks under way hold their room, so many req
 - **Fix:** a loop also checks its memory whenever the writes that it has taken since the last check come to a 32nd of the tables' limit.
 - **Cost:** more checks, above 100 MB of writes a second for a loop on a node of 1 GiB. That was worked out, not measured.
 - **Test:** `MemorySharesTest.aStarThatGrewInOneBurstCanBeBlocked`. `oneThatGrewPastItsRoomInOneBurstIsRefused` demanded the opposite of the same steps, and is gone. Three other tests still demand that a block which does not fit is refused.
-- **Still open:** writes that are already queued are not weighed. No fix was built for neighbours who fill the node, a tenant that spreads, or very many hubs in one request. Those need smaller held pairs.
+- **Still open:** [writes that are already queued are not weighed](concurrent-senders-outgrow-block-reserve.md). No fix was built for neighbours who fill the node, a tenant that spreads, or very many hubs in one request. Those need smaller held pairs.

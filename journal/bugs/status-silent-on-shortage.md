@@ -13,6 +13,8 @@
 
 - **Cost:** three new kinds of problem, which the alert `IdgraphProblem` covers. Nodes of 0.5.0 do not report them. `disk_flaky` sees only the log's writes.
 - **Wrong guess:** that `memory_full` begins with the first 429. Links with long identifiers are refused a little earlier, with advice of their own, and `no_room` covers that.
+- **No bug:** the same run suggested that a shard which "serves nothing" still answered lookups. A second model repeated it on real nodes with a tenant on each of eight shards. The two that were listed as stalled gave 503 to
+  lookups, through both nodes that it asked. The other six had a leader with a sound disk, answered lookups, gave 429 to writes, and were not listed as stalled.
 
 ## Still open
 

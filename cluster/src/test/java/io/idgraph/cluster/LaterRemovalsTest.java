@@ -151,6 +151,25 @@ class LaterRemovalsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a page of removals has only the policy of its time", withExceptions = AssertionError.class)
+    void soDoesWhatExpiredWhileTheArchiveWasOutOfReach() {
+        TenantEntry shop = shopWithOldCookies(1, PEOPLE);
+        callOffSweep(shop, 300);
+        List<String> older = fixture.store().names();
+        fixture.store().setUnreachable(true);
+        expireCookiesAfter(7);
+        cluster.world.runFor(2 * ARCHIVING_MILLIS);
+        expireCookiesAfter(300);
+        fixture.store().setUnreachable(false);
+        cluster.world.runFor(4 * ARCHIVING_MILLIS);
+        RestoreFixture target = elsewhereWithoutLogSince(older);
+
+        TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.ALL));
+
+        assertThat(identifiersOf(target, copy)).hasSameSizeAs(identifiersOf(fixture, shop));
+    }
+
+    @Test
     void whatExpiredBeforeThePolicyEndedStaysAway() {
         TenantEntry shop = shopWithOldCookies(1, 100);
         long before = fixture.describe(shop).position();

@@ -160,6 +160,43 @@ class MemorySharesTest {
     }
 
     @Test
+    void soCanOneThatOneSenderGrewInSmallBatches() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+
+        assertThat(block(cluster, withStarFromBurst(cluster, 1, 250), HUB)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the last batch is not weighed for the block", withExceptions = AssertionError.class)
+    void soCanOneThatItGrewInLargeBatches() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+
+        assertThat(block(cluster, withStarFromBurst(cluster, 1, 1_000), HUB)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "queued links are not weighed for the block", withExceptions = AssertionError.class)
+    void soCanOneThatSeveralSendersGrewAtOnce() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+
+        assertThat(block(cluster, withStarFromBurst(cluster, 12, 250), HUB)).isNull();
+    }
+
+    @Test
+    void oneThatTheyGrewPastItsRoomIsRefusedAndLeavesRoomForANeighbour() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry neighbour = cluster.put("neighbour", 1);
+        TenantEntry greedy = withStarFromBurst(cluster, 12, 250);
+
+        assertThat(block(cluster, greedy, HUB)).isEqualTo(Failure.OVERLOADED);
+        cluster.world.runFor(1_000);
+
+        assertThat(cluster.write("n0", neighbour, link(1, "cookie:a", "cookie:b"))
+                        .status(0))
+                .isEqualTo(Status.APPLIED);
+    }
+
+    @Test
     @ExpectedToFail(value = "only the tenant's own links leave room", withExceptions = CompletionException.class)
     void soCanOneOnANodeThatNeighboursHaveFilledSince() {
         var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
@@ -324,6 +361,24 @@ class MemorySharesTest {
         var batch = EventBatch.of(List.of(link(1, "cookie:a", "cookie:b")));
         assertThat(cluster.failureOf("n0", service -> service.write(neighbour, "", batch)))
                 .isNull();
+    }
+
+    /** Ends with a pause, in which the star is weighed whole. */
+    private static TenantEntry withStarFromBurst(TestCluster cluster, int senders, int linksPerBatch) {
+        TenantEntry greedy = cluster.put("greedy", 1);
+        liftSizeCap(cluster, "greedy");
+        for (int first = 0; first < 24_000 / linksPerBatch; first += senders) {
+            List<CompletableFuture<Boolean>> saved = IntStream.range(first, first + senders)
+                    .mapToObj(batch -> EventBatch.of(IntStream.range(batch * linksPerBatch, (batch + 1) * linksPerBatch)
+                            .mapToObj(i -> link(1, HUB, "cookie:" + i))
+                            .toList()))
+                    .map(batch -> cluster.service("n0").write(greedy, "", batch).handle((_, thrown) -> thrown == null))
+                    .toList();
+            cluster.world.await(Futures.all(saved), TestCluster.CALL_MILLIS);
+        }
+        cluster.world.runFor(2_000);
+        assertThat(sizeOfProfile(cluster, greedy, HUB)).isBetween(10_000, 24_000);
+        return greedy;
     }
 
     private static TenantEntry withLargestStar(TestCluster cluster) {

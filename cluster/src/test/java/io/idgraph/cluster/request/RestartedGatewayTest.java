@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestartedGatewayTest {
     private final World world = new World(1);
@@ -20,9 +20,9 @@ class RestartedGatewayTest {
     private boolean isDated = true;
 
     @ParameterizedTest
-    @ValueSource(ints = {700, 1_000, 1_500})
-    void aReceiptOutlastsItsCallWhileItsNodeKeepsRestarting(int millisPerStart) {
-        isDated = false;
+    @CsvSource({"700, false", "1000, false", "1500, false", "700, true", "1000, true", "1500, true"})
+    void aReceiptOutlastsItsCallWhileItsNodeKeepsRestarting(int millisPerStart, boolean hasDates) {
+        isDated = hasDates;
         assertReceiptOutlastsStartsEvery(millisPerStart);
     }
 
