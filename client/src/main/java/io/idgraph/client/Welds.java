@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -106,21 +107,21 @@ final class Welds {
     private Retrial retrialOf(Touched profile, Set<String> known) {
         Stream<Held> welds = profile.welds.stream().map(weld -> new Held(weld.pair(), weld.position()));
         Stream<Held> rivals = rivalsIn(profile).filter(rival -> known.containsAll(rival.pair()));
-        long firstRival = rivalsIn(profile).mapToLong(Held::position).min().orElse(Long.MAX_VALUE);
+        Comparator<Held> asTheyCame = Comparator.comparingLong(Held::position)
+                .thenComparingInt(held -> profile.turns.getOrDefault(named(held), 0));
+        Optional<Held> firstRival = rivalsIn(profile).min(asTheyCame);
+        Predicate<Weld> isBeforeRivals = weld -> firstRival
+                .map(rival -> asTheyCame.compare(new Held(weld.pair(), weld.position()), rival) < 0)
+                .orElse(true);
         return new Retrial(
-                profile.welds.stream().map(weld -> withPlace(weld, firstRival)).toList(),
-                Stream.concat(welds, rivals)
-                        .sorted(Comparator.comparingLong(Held::position)
-                                .thenComparingInt(held -> profile.turns.getOrDefault(named(held), 0)))
-                        .map(Held::pair)
-                        .toList());
+                profile.welds.stream()
+                        .map(weld -> haveLoginAndEmail(weld.pair()) && isBeforeRivals.test(weld) ? asFirst(weld) : weld)
+                        .toList(),
+                Stream.concat(welds, rivals).sorted(asTheyCame).map(Held::pair).toList());
     }
 
     /** A login's own pair with an email, from before any rival, would have made that its first without the range too. */
-    private static Weld withPlace(Weld weld, long firstRival) {
-        if (!haveLoginAndEmail(weld.pair()) || weld.position() >= firstRival) {
-            return weld;
-        }
+    private static Weld asFirst(Weld weld) {
         List<String> was =
                 Stream.concat(weld.was().stream(), Stream.of("first")).toList();
         return new Weld(weld.pair(), weld.position(), weld.isWithin(), weld.wasHeld(), was);

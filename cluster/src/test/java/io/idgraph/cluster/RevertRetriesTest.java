@@ -245,6 +245,32 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
+    void herEmailKeepsItsPlaceBeforeAWeakerPairOfItsOwnEvent() {
+        graph.link(GOOD, ADA, BROWSER);
+        long from = graph.link(BAD, HERS, BROWSER);
+        graph.link(GOOD, ADA, HERS, BROWSER);
+        graph.link(GOOD, ADA, EVE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "her own pair stays held, so the card links", withExceptions = AssertionError.class)
+    void aLaterGiftDoesNotLeaveHerEmailWithAnotherHolderOfHerCard() {
+        graph.link(GOOD, BOB, "card:1");
+        long from = graph.link(BAD, BOB, HERS);
+        graph.link(GOOD, ADA, HERS, "card:1");
+        graph.link(GOOD, ADA, EVE);
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
     void oneEventsPairsAreRetriedStrongestFirst() {
         graph.link(GOOD, BOB, "card:1");
         long from = graph.link(BAD, BOB, HERS);
