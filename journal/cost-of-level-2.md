@@ -36,3 +36,16 @@ restores. Each file in [bugs/](bugs) has its fix's other costs.
 | cb126647 | 26.2, 18.1, 25.0 | 95, 85, 94 | 96, 94, 92 |
 
 Messages and syncs rose by half. Neither that nor the longer runs have been traced to a fix.
+
+## At 6b5c7538
+
+The same method. Only the client's `revert` changed after this commit.
+
+| | µs of CPU an event | Median acknowledgement, ms | p99, ms | Syncs for 1,000 events | Whole run, s |
+|---|---|---|---|---|---|
+| 99909a71 | 22.1, 20.8, 23.0 | 75, 68, 67 | 149, 108, 119 | 3.5, 3.6, 3.8 | 72, 67, 69 |
+| 6b5c7538 | 21.7, 22.7, 24.4 | 88, 90, 94 | 137, 145, 158 | 5.2, 5.2, 5.2 | 92, 92, 94 |
+
+The median CPU cost is 3% higher, which is within the runs' spread. An acknowledgement takes a third longer. Lookups are
+unchanged, at a p99 of about 2 ms. The backfill takes as long as before, so the whole run's extra 23 seconds lie
+elsewhere, and have not been traced.

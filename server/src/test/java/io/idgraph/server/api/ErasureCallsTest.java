@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -240,11 +241,10 @@ class ErasureCallsTest {
         tenant = cluster.newTenant("{partitions:3,auto_repair:false}");
         send(admin, ADA, "{op:'release',id:'r',identifiers:['login:ada','login:bob']}");
         int crowd = ErasurePlanner.HELD_PAIRS_MAX + 1;
-        send(
-                admin,
-                IntStream.range(0, crowd)
-                        .mapToObj(i -> BOB.replace("bob", "guest" + i))
-                        .toArray(String[]::new));
+        IntStream.range(0, crowd)
+                .mapToObj(i -> BOB.replace("bob", "guest" + i))
+                .gather(Gatherers.windowFixed(1_000))
+                .forEach(guests -> send(admin, guests.toArray(String[]::new)));
 
         assertThat(send(admin, ERASE + ",if_one_person:true}").at("/0/reason").asText())
                 .isEqualTo("several_people");

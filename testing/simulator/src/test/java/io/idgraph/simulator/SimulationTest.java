@@ -56,14 +56,17 @@ class SimulationTest {
                         .toList());
     }
 
-    /** Only one seed in 35 meets it, so no short range does so on every commit. */
+    /** About one seed in 35 meets it, so a short range can miss it by chance. */
     @Test
     @Tag("long")
-    void laterSeedsKeepEveryPromiseUntilOneAdmitsAReplicaByAPartingWord() {
-        assertThat(LongStream.rangeClosed(SEEDS + 1, 7 * SEEDS)
+    void atLeastOneSeedInSixtyAdmitsAReplicaByAPartingWord() {
+        int ranges = 5;
+        assertThat(LongStream.rangeClosed(1, ranges * SEEDS)
+                        .parallel()
                         .mapToObj(seed -> happenedIn(List.of(Simulation.run(seed, null)), "./idgraph simulate replay "))
-                        .anyMatch(happened -> happened.contains("replicas admitted by a parting word")))
-                .isTrue();
+                        .filter(happened -> happened.contains("replicas admitted by a parting word"))
+                        .count())
+                .isGreaterThanOrEqualTo(ranges);
     }
 
     @Test
