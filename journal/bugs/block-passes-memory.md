@@ -18,7 +18,7 @@
 - **Fix:** the links that make a hub pay for its block. A tenant's links must leave room for what cutting the 16 heaviest members of its giants would add, three times over if it is spread (`BlockReserve`).
   Blocks, moves, recoveries and other tenants may use that room.
 - **Wrong first tries:** weighing all of a giant's pairs refused a chain, which has no hub, at a third of its size or less. Leaving out that pieces with several long held partners stay on the heap let 16 hubs fill the node.
-- **It caused a bug,** which a model testing it found: room was kept for 16 hubs in each of 16 giants, so a tenant with twelve such giants got 429 at a fifth of its limit. See `MemorySharesTest.roomIsKeptForNoMoreHubsThanOneBlockCanName`.
+- **It caused a bug,** which a model testing it found: room was kept for 16 hubs in each of 16 giants, so a tenant with twelve such giants got 429 at a fifth of its limit. See `RoomForBlocksTest.roomIsKeptForNoMoreHubsThanOneBlockCanName`.
 - **Cost:** such a tenant is refused sooner, and the balancer does not know why. A pass over a giant's pairs whenever a 32nd of them has changed, at most four times a second. Reports of room between nodes have one more number.
 
 On three real nodes of 1 GiB, with identifiers of 500 bytes, links were sent until they were refused, and then all hubs were blocked at once. No neighbour's link got an error:
@@ -30,7 +30,7 @@ On three real nodes of 1 GiB, with identifiers of 500 bytes, links were sent unt
 | 16 | 1 | 180,000 | 879 MiB |
 | 16 | 4 | 74,000 | 859 MiB |
 
-- **Test:** `MemorySharesTest.aFullTenantsBlockFitsTheNodeAndLeavesRoomForANeighbour` samples tables and stashes during the block. `aBlockOfALargeStarLeavesRoomForANeighbour` is the first case, with pauses between its batches.
+- **Test:** `RoomForBlocksTest.aFullTenantsBlockFitsTheNodeAndLeavesRoomForANeighbour` samples tables and stashes during the block. `aBlockOfALargeStarLeavesRoomForANeighbour` is the first case, with pauses between its batches.
   `MemorySurveyTest.onlyTheTenantsOwnLinksLeaveRoomForItsWorstBlock`.
 - **Still open:** the room is for one event, and only the tenant's own links respect it. So it falls short if one request blocks the hubs of many profiles, or if neighbours have filled the node, the tenant has spread or its home has moved to smaller nodes
   since the hubs grew, or they grew under an earlier release. Holding the room against neighbours would give them 429 on nodes that the balancer sees as nearly empty. `MemorySharesTest.soDoesOneRequestThatBlocksVeryManyHubs` is expected to fail.
@@ -55,5 +55,5 @@ takes under a quarter of the room. Blocks under way hold their room, so many req
 - **Cause:** giants were weighed only four times a second, and a hub's reserve grows faster than the bytes of its links. So a burst left no room for the block, which got 429.
 - **Fix:** a loop also checks its memory whenever the writes that it has taken since the last check come to a 32nd of the tables' limit.
 - **Cost:** more checks, above 100 MB of writes a second for a loop on a node of 1 GiB. That was worked out, not measured.
-- **Test:** `MemorySharesTest.aStarThatGrewInOneBurstCanBeBlocked`. `oneThatGrewPastItsRoomInOneBurstIsRefused` demanded the opposite of the same steps, and is gone. Three other tests still demand that a block which does not fit is refused.
+- **Test:** `RoomForBlocksTest.aStarThatGrewInOneBurstCanBeBlocked`. `oneThatGrewPastItsRoomInOneBurstIsRefused` demanded the opposite of the same steps, and is gone. Three other tests still demand that a block which does not fit is refused.
 - **Still open:** [writes that are already queued are not weighed](concurrent-senders-outgrow-block-reserve.md). No fix was built for neighbours who fill the node, a tenant that spreads, or very many hubs in one request. Those need smaller held pairs.

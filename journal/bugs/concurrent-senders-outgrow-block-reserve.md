@@ -6,5 +6,5 @@
 - **One sender is enough,** as a second model found on simulated nodes of 20 MiB. Batches of 100 or 250 links stop by 11,900 cookies, and the block fits. Batches of 500 or 1,000 reach 12,000, and it is refused.
   `aStarThatGrewInOneBurstCanBeBlocked` sends batches of 1,000, and passes only because its block follows at once, probably before the star is weighed again. Two seconds later it gets 429.
 - **Not attempted:** it was found after the last fixes of the round.
-- **Tests:** `MemorySharesTest.soCanOneThatSeveralSendersGrewAtOnce` and `soCanOneThatItGrewInLargeBatches` are expected to fail. `soCanOneThatOneSenderGrewInSmallBatches` is their control.
+- **Tests:** `RoomForBlocksTest.soCanOneThatSeveralSendersGrewAtOnce` and `soCanOneThatItGrewInLargeBatches` are expected to fail. `soCanOneThatOneSenderGrewInSmallBatches` is their control.
   `oneThatTheyGrewPastItsRoomIsRefusedAndLeavesRoomForANeighbour` demands that the refusal is safe, and must go with a fix.

@@ -186,6 +186,19 @@ class BlockedCustomersTest extends BlockStory {
     }
 
     @Test
+    @ExpectedToFail(value = "their browsers link for good while she is away", withExceptions = AssertionError.class)
+    void norDoesHerBlockIfALinkThenNamesBothTheirBrowsers() {
+        tenant.apply(link(1, FRIEND, PHONE, "cookie:his"), link(1, LOGIN, PHONE, "cookie:hers"));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(9, "login:bob", PHONE, "cookie:hers", "cookie:his"));
+
+        rejoin(LOGIN);
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, FRIEND)).isFalse();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "a blocked placeholder and then her own are the same",
             withExceptions = AssertionError.class)
