@@ -60,7 +60,7 @@ class SimulationTest {
     @Test
     @Tag("long")
     void atLeastOneSeedInSixtyAdmitsAReplicaByAPartingWord() {
-        int ranges = 5;
+        long ranges = 5;
         assertThat(LongStream.rangeClosed(1, ranges * SEEDS)
                         .parallel()
                         .mapToObj(seed -> happenedIn(List.of(Simulation.run(seed, null)), "./idgraph simulate replay "))
