@@ -1,0 +1,40 @@
+package io.idgraph.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.control.api.TenantEntry;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Pruning deletes a snapshot's manifest first, and a control leader can be lost before it deletes the parts. */
+class CutShortPruningTest extends BackupFixture {
+    private final TenantEntry tenant = cluster.put("t", 1);
+    private final long id = set(Duration.ofSeconds(5));
+
+    @Test
+    void aReplacedSnapshotLeavesTheArchive() {
+        assertThat(leftOfOldSnapshot(false)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "parts without a manifest wait for a day", withExceptions = AssertionError.class)
+    void soDoesOneThatHasLostItsManifest() {
+        assertThat(leftOfOldSnapshot(true)).isEmpty();
+    }
+
+    private List<String> leftOfOldSnapshot(boolean isCutShort) {
+        write(tenant, 3);
+        now("t", null);
+        var old = snapshots(id, tenant).getLast();
+        write(tenant, 3);
+        now("t", null);
+        if (isCutShort) {
+            await(archive.delete(ArchivePaths.manifest(old)));
+        }
+        cluster.world.runFor(300_000);
+        return objects(ArchivePaths.parts(old.id()));
+    }
+}
