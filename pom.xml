@@ -31,6 +31,8 @@
     <lint.dropped.futures>OFF</lint.dropped.futures>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One JVM for tests on each four cores, and one at least. -->
+    <forkCount>0.25C</forkCount>
     <kafka.version>4.4.0</kafka.version>
   </properties>
 
@@ -194,8 +196,6 @@
         <configuration>
           <!-- The optimising compiler of JDK 25.0.3 can crash on this method. -->
           <argLine>--enable-native-access=ALL-UNNAMED -XX:CompileCommand=quiet -XX:CompileCommand=exclude,io.idgraph.control.catalog.Catalog::apply</argLine>
-          <!-- One JVM for each four cores, and one at least. -->
-          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
       <plugin>

@@ -33,7 +33,7 @@ class FifthEditionTest {
         TenantEntry tenant = cluster.put("t", 1);
         cluster.world.runFor(5_000);
 
-        assertThat(editionOf(tenant)).isEqualTo(Edition.FIFTH);
+        assertThat(editionOf(tenant)).isEqualTo(Edition.CURRENT);
         assertThat(fixture.describe(tenant).position()).isEqualTo(1);
     }
 
@@ -68,7 +68,8 @@ class FifthEditionTest {
         cluster.world.runFor(40_000);
 
         cluster.call("n1", service -> service.spelling(tenant));
-        assertThat(cluster.service("n1").upgradesOf(tenant).isPending()).isFalse();
+        assertThat(cluster.service("n1").upgradesOf(tenant).isPendingAt(Levels.THIRD))
+                .isFalse();
     }
 
     @Test
@@ -106,7 +107,7 @@ class FifthEditionTest {
         calls.forEach(call -> cluster.world.await(call, CALL_MILLIS));
         cluster.world.runFor(5_000);
 
-        assertThat(List.of(editionOf(busy), editionOf(idle))).containsOnly(Edition.FIFTH);
+        assertThat(List.of(editionOf(busy), editionOf(idle))).containsOnly(Edition.CURRENT);
         assertThat(Upgrades.of(fixture.describe(busy).policy()).thirdEditionUntil())
                 .isZero();
         assertThat(fixture.describe(busy).position()).isEqualTo(LINKS + 2);

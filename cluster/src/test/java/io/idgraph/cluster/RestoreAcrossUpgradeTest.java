@@ -54,7 +54,7 @@ class RestoreAcrossUpgradeTest {
         });
         load(shop, () -> {});
         cluster.world.runFor(30_000);
-        assertThat(source.describe(shop).policy().edition()).isEqualTo(Edition.FIFTH);
+        assertThat(source.describe(shop).policy().edition()).isEqualTo(Edition.CURRENT);
 
         for (RestoreFixture target : List.of(source.elsewhere(), source)) {
             for (int partitions : List.of(1, 3)) {

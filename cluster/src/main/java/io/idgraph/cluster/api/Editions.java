@@ -1,5 +1,6 @@
 package io.idgraph.cluster.api;
 
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.Levels;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
@@ -22,6 +23,9 @@ public final class Editions {
     private Editions() {}
 
     public static Edition at(int level) {
+        if (Feature.SIXTH_EDITION.isOnAt(level)) {
+            return Edition.SIXTH;
+        }
         return level >= Levels.SECOND ? Edition.FIFTH : COMMON;
     }
 

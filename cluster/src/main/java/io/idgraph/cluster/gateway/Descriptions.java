@@ -52,7 +52,7 @@ final class Descriptions {
                             .keySet()
                             .removeIf(tenant -> upgradeTimes
                                     .getOrDefault(tenant, Upgrades.PENDING)
-                                    .isPending())) {
+                                    .isPendingAt(level.getAsInt()))) {
                 version.incrementAndGet();
             }
             watchForUpgrades(level);

@@ -11,7 +11,10 @@ public record Levels(int oldest, int newest) {
     /** That of release 0.5.1. */
     public static final int SECOND = 2;
 
-    public static final Levels OF_THIS_RELEASE = new Levels(FIRST, SECOND);
+    /** That of release 0.6.0. {@link Feature} has what it adds. */
+    public static final int THIRD = 3;
+
+    public static final Levels OF_THIS_RELEASE = new Levels(FIRST, THIRD);
 
     public static Levels read(ByteReader in) {
         return new Levels(in.smallVarint(), in.smallVarint());

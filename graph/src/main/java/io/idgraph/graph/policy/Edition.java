@@ -40,10 +40,12 @@ public enum Edition {
     THIRD,
     /** Of release 0.5.0. */
     FOURTH,
-    FIFTH;
+    /** Of release 0.5.1. */
+    FIFTH,
+    SIXTH;
 
     /** The newest. A cluster that may still have nodes of the last release keeps its tenants under the one before. */
-    public static final Edition CURRENT = FIFTH;
+    public static final Edition CURRENT = SIXTH;
 
     public final boolean isAtLeast(Edition other) {
         return compareTo(other) >= 0;

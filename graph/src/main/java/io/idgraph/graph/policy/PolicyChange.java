@@ -230,6 +230,7 @@ public record PolicyChange(
                 upgradeAt == null ? old.edition() : writtenUnder,
                 upgradeAt == null || old.edition() != Edition.FIRST ? old.upgradedAt() : upgradeAt,
                 upgradeAt == null ? old.editionSince() : upgradeAt,
+                timeOfReaching(Edition.FIFTH, old, old.fourthEditionUntil()),
                 timeOfReaching(Edition.FOURTH, old, old.thirdEditionUntil()),
                 timeOfReaching(Edition.THIRD, old, old.timesKeptSince()),
                 weakJoins == null ? old.weakJoins() : weakJoins,

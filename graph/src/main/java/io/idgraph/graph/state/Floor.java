@@ -169,7 +169,7 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
     /** A suppression from before the fifth edition is no newer than its floor was then, nor than the upgrade. */
     long liftableFrom(Policy policy) {
         return suppressedAt == UNDATED && policy.edition().isAtLeast(Edition.FIFTH)
-                ? Math.min(erasedTs, policy.editionSince())
+                ? Math.min(erasedTs, policy.fourthEditionUntil())
                 : suppressedAt;
     }
 

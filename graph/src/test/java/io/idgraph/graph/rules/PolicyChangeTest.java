@@ -43,6 +43,7 @@ class PolicyChangeTest {
                         0,
                         0,
                         0,
+                        0,
                         WeakJoins.FIRST,
                         Map.of(),
                         168));

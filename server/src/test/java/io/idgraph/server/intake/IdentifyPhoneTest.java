@@ -21,14 +21,21 @@ class IdentifyPhoneTest {
     @Test
     void itConfirmsThatPhone() {
         assertThat(isConfirmed(IDENTIFY, Upgrades.NONE)).isTrue();
-        assertThat(isConfirmed(IDENTIFY, new Upgrades(0, 0, NOW - Event.UNSURE_AHEAD_MILLIS_MAX - 1)))
+        assertThat(isConfirmed(
+                        IDENTIFY,
+                        new Upgrades(
+                                0,
+                                0,
+                                NOW - Event.UNSURE_AHEAD_MILLIS_MAX - 1,
+                                NOW - Event.UNSURE_AHEAD_MILLIS_MAX - 1)))
                 .isTrue();
     }
 
     @Test
     void butNotIfAnEarlierReleaseMayHaveTakenIt() {
-        assertThat(isConfirmed(IDENTIFY, new Upgrades(0, 0, NOW + 1))).isFalse();
-        assertThat(isConfirmed(IDENTIFY, new Upgrades(0, 0, Long.MAX_VALUE))).isFalse();
+        assertThat(isConfirmed(IDENTIFY, new Upgrades(0, 0, NOW + 1, NOW + 1))).isFalse();
+        assertThat(isConfirmed(IDENTIFY, new Upgrades(0, 0, Long.MAX_VALUE, Long.MAX_VALUE)))
+                .isFalse();
     }
 
     @ParameterizedTest

@@ -89,14 +89,14 @@ class StrayFieldsTest {
         String event = "{'type':'identify','anonymousId':'c1','timestamp':" + NOW + "," + field + "}";
         long longAgo = NOW - Duration.ofDays(31).toMillis();
 
-        for (Upgrades upgrades : List.of(Upgrades.NONE, new Upgrades(0, longAgo, longAgo))) {
+        for (Upgrades upgrades : List.of(Upgrades.NONE, new Upgrades(0, longAgo, longAgo, longAgo))) {
             Submission read = parser(event, upgrades).segmentEvents();
             assertThat(identifiersOf(read)).isEqualTo("[" + identifier + ", cookie:c1]");
             assertThat(read.remarks()).isEmpty();
         }
         for (Submission old : List.of(
-                parser(event, new Upgrades(0, NOW, NOW)).segmentEvents(),
-                parser(event.replace("timestamp", "x"), new Upgrades(0, longAgo, longAgo))
+                parser(event, new Upgrades(0, NOW, NOW, NOW)).segmentEvents(),
+                parser(event.replace("timestamp", "x"), new Upgrades(0, longAgo, longAgo, longAgo))
                         .segmentEvents())) {
             assertThat(identifiersOf(old)).isEqualTo("[cookie:c1]");
             assertThat(old.remarks().getFirst().ignored())

@@ -46,7 +46,9 @@ class UpgradedTenantTest {
                         body,
                         body.length,
                         new Recipient(
-                                "t", new Spelling(null, false), new Upgrades(UPGRADED_AT, UPGRADED_AT, UPGRADED_AT)),
+                                "t",
+                                new Spelling(null, false),
+                                new Upgrades(UPGRADED_AT, UPGRADED_AT, UPGRADED_AT, UPGRADED_AT)),
                         86_410_000)
                 .segmentBatch(new SegmentEnvelope(body, body.length));
     }

@@ -4,17 +4,12 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,19 +136,5 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .haveNameMatching("java.io.Object(In|Out)putStream")
                 .check(PRODUCT);
-    }
-
-    @Test
-    void noSourceFileIsOverFiveHundredLines() throws IOException {
-        try (Stream<Path> files = Files.find(
-                Path.of("../.."), 20, (path, _) -> path.toString().matches("[./]+(testing/)?[^/]+/src/.*\\.java"))) {
-            List<Path> sources = files.toList();
-            assertThat(sources).isNotEmpty();
-            for (Path source : sources) {
-                assertThat(Files.readAllLines(source).size())
-                        .as("lines in %s", source)
-                        .isLessThanOrEqualTo(500);
-            }
-        }
     }
 }

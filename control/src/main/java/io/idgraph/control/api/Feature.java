@@ -1,0 +1,17 @@
+package io.idgraph.control.api;
+
+/** The formats, messages and rules that a level adds. Nodes of the last release know none of them. */
+public enum Feature {
+    /** Tenants come under the sixth edition of the matching rules. */
+    SIXTH_EDITION(Levels.THIRD);
+
+    private final int since;
+
+    Feature(int since) {
+        this.since = since;
+    }
+
+    public boolean isOnAt(int level) {
+        return level >= since;
+    }
+}
