@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pruning deletes a snapshot's manifest first, and a control leader can be lost before it deletes the parts. */
 class CutShortPruningTest extends BackupFixture {
@@ -16,16 +16,20 @@ class CutShortPruningTest extends BackupFixture {
 
     @Test
     void aReplacedSnapshotLeavesTheArchive() {
-        assertThat(leftOfOldSnapshot(false)).isEmpty();
+        assertThat(leftOfOldSnapshot(false, false)).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "parts without a manifest wait for a day", withExceptions = AssertionError.class)
     void soDoesOneThatHasLostItsManifest() {
-        assertThat(leftOfOldSnapshot(true)).isEmpty();
+        assertThat(leftOfOldSnapshot(true, false)).isEmpty();
     }
 
-    private List<String> leftOfOldSnapshot(boolean isCutShort) {
+    @Test
+    void alsoUnderALeaderThatNeverSawTheManifest() {
+        assertThat(leftOfOldSnapshot(true, true)).isEmpty();
+    }
+
+    private List<String> leftOfOldSnapshot(boolean isCutShort, boolean isLeaderLost) {
         write(tenant, 3);
         now("t", null);
         var old = snapshots(id, tenant).getLast();
@@ -33,6 +37,10 @@ class CutShortPruningTest extends BackupFixture {
         now("t", null);
         if (isCutShort) {
             await(archive.delete(ArchivePaths.manifest(old)));
+        }
+        if (isLeaderLost) {
+            cluster.nodeMachines().forEach(Machine::kill);
+            cluster.startStopped();
         }
         cluster.world.runFor(300_000);
         return objects(ArchivePaths.parts(old.id()));

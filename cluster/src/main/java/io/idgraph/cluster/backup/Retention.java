@@ -61,6 +61,14 @@ record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
         return mayExpire && ageOf(unfinished) > DAY_MILLIS;
     }
 
+    /** Whether a later snapshot would make this one expire, even if an earlier control leader finished it now. */
+    boolean isOvertaken(SnapshotId unfinished, List<SavedSnapshot> saved) {
+        return mayExpire
+                && saved.stream()
+                        .map(SavedSnapshot::id)
+                        .anyMatch(later -> later.begunMillis() > unfinished.begunMillis() && ageOf(later) > keepMillis);
+    }
+
     /** For a tenant that the cluster no longer has, and that may have lived on for a day after the snapshot. */
     boolean hasOutlived(SnapshotId snapshot) {
         return mayExpire && ageOf(snapshot) > keepMillis + DAY_MILLIS;

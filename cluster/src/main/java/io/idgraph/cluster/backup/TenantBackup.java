@@ -134,6 +134,7 @@ final class TenantBackup {
         }
         boolean isUntidy = now >= relistAt
                 || !expired(listing, retention).isEmpty()
+                || !overtaken(listing, retention).isEmpty()
                 || failedAt.values().stream().anyMatch(at -> now - at > SETTLE_MILLIS);
         return isUntidy && now >= upkeep.notBefore ? Step.TIDY : null;
     }
@@ -250,12 +251,19 @@ final class TenantBackup {
         return found.saved().subList(0, base);
     }
 
+    private List<SnapshotId> overtaken(SnapshotListing found, Retention retention) {
+        return found.unfinished().stream()
+                .filter(id -> !underWay.contains(id) && retention.isOvertaken(id, found.saved()))
+                .toList();
+    }
+
     private CompletableFuture<Void> tidy(SnapshotListing found, Retention retention) {
         long now = context.loop().millis();
         List<SnapshotId> settled = new ArrayList<>(failedAt.keySet());
         settled.removeIf(id -> now - failedAt.getOrDefault(id, now) <= SETTLE_MILLIS);
+        List<SnapshotId> overtaken = overtaken(found, retention);
         List<SnapshotId> litter = found.unfinished().stream()
-                .filter(id -> settled.contains(id) || retention.isAbandoned(id))
+                .filter(id -> settled.contains(id) || retention.isAbandoned(id) || overtaken.contains(id))
                 .toList();
         var files = new SnapshotFiles(archive);
         return Sweep.over(litter, 1, files::deleteParts).thenCompose(_ -> {
