@@ -5,4 +5,4 @@
 - **Cause:** a node learns a tenant's upgrade with its spelling, and never asks for that again. Earlier upgrades had stopped every node.
 - **Fix:** at level 2, a node forgets the spelling of a tenant that it knows only from before its upgrade, every 30 seconds.
 - **Cost:** one more question for each such tenant.
-- **Test:** `FifthEditionTest.aNodeThatOnlyTakesEventsLearnsOfTheUpgrade`.
+- **Test:** `EditionUpgradeTest.aNodeThatOnlyTakesEventsLearnsOfTheUpgrade`.

@@ -11,4 +11,4 @@
 - **Cost.** In the first case a tenant may need `--yes` though it has lost nothing.
 - **Tests.** `LostShardTest.evenIfTheClusterHasBegunAnotherFolderDuringTheStall`, the one after it,
   `LateArchiveTest.aRecoveryNamesTheArchiveThatTheRestoredClusterHasLeft`, and
-  `FirstLevelBackupTest.anArchiveThatBeganLaterIsSetOnlyOnceACensusCanReadIt`.
+  `BackupBeforeFinalizeTest.anArchiveThatBeganLaterIsReadByACensus`.

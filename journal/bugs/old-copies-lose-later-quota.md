@@ -4,4 +4,4 @@
 - **Cause.** Level 1 does not store the catalog's version before a restore, so the census could not tell a newer register.
 - **Fix.** Each node of the plan remembers that version.
 - **Left.** A control leader that has restarted between the reopening and the census has forgotten it.
-- **Test.** `FirstLevelBackupTest.itGetsTheLaterQuota`.
+- **Test.** `BackupBeforeFinalizeTest.itGetsTheLaterQuota`.

@@ -9,4 +9,4 @@
 - **Fix:** a recovery at level 1 takes the newest snapshot that it can load, ends the log before the upgrade's entry, and applies the later removals. It needs `--yes`, and says that a finalize would bring the rest. With that the failed step works, and is in the manual again.
 - **Cost:** at level 1 a recovery reads its archived log twice. The way back leads through the new release and a new URL. Nodes of 0.5.0 that start on the copies at once still wait in their census, and serve nothing.
 - **A second tester** showed that `restore` needed `--to` for a tenant made after the copies. With `--yes` it now finds that position itself, and passes over later snapshots. See `aTenantThatWasMadeAfterTheCopiesIsRestoredUpToTheUpgrade` and the test after it.
-- **Test:** `FirstLevelBackupTest.itsTenantsCanServeAtTheFirstLevelSoThatTheOlderReleaseCanReturn`, and with real 0.5.0 nodes `RollingUpgradeTest.copiesFromBeforeTheFinalizeTakeAClusterBackWithItsLaterErasures`.
+- **Test:** `BackupBeforeFinalizeTest.itsTenantsCanServeAtTheOlderLevelSoThatTheOlderReleaseCanReturn`, and with real 0.5.0 nodes `RollingUpgradeTest.copiesFromBeforeTheFinalizeTakeAClusterBackWithItsLaterErasures`.

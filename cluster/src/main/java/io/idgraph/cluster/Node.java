@@ -205,7 +205,7 @@ public final class Node {
         purger.start();
         control.reportProblems(purger::problems);
         new ShardPurges(shards, calls, homes).serve();
-        new Freeing(homes, shards, purger::rewriteAllNodes).start();
+        new Freeing(homes, shards).start();
         control.fenceTenantsBy(new TenantFence(groups, control.directory(), homes::deadline));
         var comparisons = new Comparisons(loop, calls, shards);
         comparisons.start();

@@ -36,17 +36,8 @@ class RemadeTenantTest {
     private RestoreFixture fixture;
 
     @Test
-    void theNameWaitsWhileTheOldHomeServesBehindACut() {
-        start(1, Levels.FIRST);
-        String name = tenantWithFarHome().name();
-        deleteBehindCut(name);
-
-        assertNameWaits(name, "n0", "n3");
-    }
-
-    @Test
-    void soItDoesAfterADeletionFromAnArchive() {
-        start(1, Levels.SECOND);
+    void theNameWaitsWhileTheOldHomeOfADeletionFromAnArchiveServesBehindACut() {
+        start(1, Levels.THIRD);
         TenantEntry old = tenantWithFarHome();
         takeDeletionOverBehindCut(old);
 
@@ -55,19 +46,18 @@ class RemadeTenantTest {
 
     @Test
     void withoutADeletionTheFarSideConfirmsAPolicyThatCouldHaveCreatedTheTenant() {
-        assertFarSideConfirmsPolicy(Levels.SECOND);
-    }
+        start(1, Levels.THIRD);
+        String name = tenantWithFarHome().name();
+        cutOffFarSide(name);
 
-    @Test
-    @ExpectedToFail(value = "a deletion there does not ask the home", withExceptions = AssertionError.class)
-    void soItDoesAtTheFirstLevel() {
-        assertFarSideConfirmsPolicy(Levels.FIRST);
+        assertThat(cluster.failureOf("n3", service -> service.putTenant(name, PolicyChange.NONE)))
+                .isNull();
     }
 
     @Test
     @ExpectedToFail(value = "its far side would go on serving it", withExceptions = AssertionError.class)
     void aTenantCanBeDeletedWhileItsHomeIsOutOfReach() {
-        start(1, Levels.SECOND);
+        start(1, Levels.THIRD);
         TenantEntry tenant = tenantWithFarHome();
         cutOffFarSide(tenant.name());
 
@@ -78,7 +68,7 @@ class RemadeTenantTest {
     @Test
     @ExpectedToFail(value = "any shard may have its home", withExceptions = AssertionError.class)
     void aNameIsFreeAtOnceThoughAShardOfOtherTenantsIsOutOfReach() {
-        start(1, Levels.SECOND);
+        start(1, Levels.THIRD);
         tenantWithFarHome();
         TenantEntry near = tenantWithHomeOn(nodes -> !nodes.containsAll(FAR));
         cutOffFarSide(near.name());
@@ -90,7 +80,7 @@ class RemadeTenantTest {
 
     @Test
     void theFarSideServesNoDeletedTenant() {
-        start(1, Levels.SECOND);
+        start(1, Levels.THIRD);
         TenantEntry tenant = tenantWithFarHome();
         cutOffFarSide(tenant.name());
 
@@ -106,7 +96,7 @@ class RemadeTenantTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norIfTheCutComesJustAfterItsHomeHasStopped(boolean gatewayDies) {
-        start(1, Levels.SECOND);
+        start(1, Levels.THIRD);
         TenantEntry tenant = tenantWithFarHome();
         boolean[] hasStopped = {false};
         cluster.world.network().setFilter(sent -> {
@@ -135,7 +125,7 @@ class RemadeTenantTest {
 
     @Test
     void aRestoreWaitsForTheNameToo() {
-        start(1, Levels.SECOND);
+        start(1, Levels.THIRD);
         TenantEntry old = tenantWithFarHome();
         String name = old.name();
         fixture.tenant("source", 1);
@@ -151,7 +141,7 @@ class RemadeTenantTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Levels.FIRST, Levels.SECOND})
+    @ValueSource(ints = {Levels.SECOND, Levels.THIRD})
     void noKeyThatRacesTheDeletionOpensTheSuccessor(int level) {
         start(1, level);
         for (int round = 0; round < 5; round++) {
@@ -172,7 +162,7 @@ class RemadeTenantTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void lateCallsChangeNothingAndLaterWritesReachTheSuccessor(int seed) {
-        start(seed, seed % 2 == 0 ? Levels.FIRST : Levels.SECOND);
+        start(seed, seed % 2 == 0 ? Levels.SECOND : Levels.THIRD);
         World world = cluster.world;
         TenantEntry old = fixture.tenant("shop", 1);
         world.runFor(2_000);
@@ -209,7 +199,7 @@ class RemadeTenantTest {
 
     @Test
     void aRestoreThroughANodeThatMissedAnEarlierDeletionGoesOn() {
-        start(1, Levels.SECOND);
+        start(1, Levels.THIRD);
         fixture.loneSnapshot(fixture.tenant("shop", 1));
         cluster.world.network().isolate(List.of("n4"));
         cluster.world.runFor(3_000);
@@ -225,7 +215,7 @@ class RemadeTenantTest {
 
     @Test
     void aNodeThatMissedTheDeletionDoesNotCallTheTenantSetAside() {
-        start(1, Levels.SECOND);
+        start(1, Levels.THIRD);
         TenantEntry old = fixture.tenant("shop", 1);
         cluster.call("n0", service -> service.deleteTenant("shop"));
         fixture.tenant("shop", 1);
@@ -238,7 +228,7 @@ class RemadeTenantTest {
 
     @Test
     void norDoesItListOrRevokeTheSuccessorsKeys() {
-        start(1, Levels.SECOND);
+        start(1, Levels.THIRD);
         fixture.tenant("shop", 1);
         cluster.world.runFor(2_000);
         cluster.world.network().isolate(List.of("n4"));
@@ -267,7 +257,7 @@ class RemadeTenantTest {
                 _ -> 4L << 30,
                 NODES.size(),
                 _ -> 1,
-                _ -> new Levels(Levels.FIRST, level));
+                _ -> new Levels(Levels.SECOND, level));
         fixture = new RestoreFixture(cluster);
         cluster.world.runFor(60_000); // Until the joiners have replicas.
     }
@@ -282,15 +272,6 @@ class RemadeTenantTest {
 
         cluster.world.network().heal();
         assertThat(fixture.export(fixture.tenant(name, 1))).isEmpty();
-    }
-
-    private void assertFarSideConfirmsPolicy(int level) {
-        start(1, level);
-        String name = tenantWithFarHome().name();
-        cutOffFarSide(name);
-
-        assertThat(cluster.failureOf("n3", service -> service.putTenant(name, PolicyChange.NONE)))
-                .isNull();
     }
 
     private TenantEntry tenantWithFarHome() {
@@ -311,12 +292,6 @@ class RemadeTenantTest {
         cluster.call("n3", service -> service.tenant(name));
         cluster.world.network().isolate(FAR);
         cluster.world.runFor(4_000);
-    }
-
-    private void deleteBehindCut(String name) {
-        cutOffFarSide(name);
-        List<String> unconfirmed = cluster.call("n0", service -> service.deleteTenant(name));
-        assertThat(unconfirmed).isEqualTo(FAR);
     }
 
     /** As a census does from an archive, without asking the home. */

@@ -10,11 +10,17 @@ import static io.idgraph.cluster.ArchiveScenes.verify;
 import static io.idgraph.cluster.RestoreFixture.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Archives;
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
 import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,7 +28,6 @@ import org.junit.jupiter.api.Test;
 
 /** The archived removals stay a whole chain when they are joined, split into parts, or begun by an older release. */
 class RemovalsChainTest {
-    private Levels release = Levels.OF_THIS_RELEASE;
 
     @Test
     void joinedObjectsLeaveNoGapAndAreMissedToo() {
@@ -61,24 +66,23 @@ class RemovalsChainTest {
     }
 
     @Test
-    void theFirstLevelMendsDamageUnderOldNamesAndTheSecondMakesUpForWhatItCouldNotMiss() {
-        release = new Levels(Levels.FIRST, Levels.FIRST);
+    void aChainMakesUpForAGapThatTheNamesOfAnOlderReleaseCouldNotShow() {
         RestoreFixture source = archivedShop();
         Stream.of("ada", "bob", "cyd").forEach(person -> erase(source, "shop", person));
-        source.store().damage(objects(source, "/removals/").getFirst());
-        List<String> before = objects(source, "/removals/");
-        assertThat(verify(source, null)).isNotEmpty();
-        assertThat(verify(source, null)).isEmpty();
-        assertThat(objects(source, "/removals/")).allMatch(name -> name.matches(".*-small-[0-9a-f]{16}"));
-        objects(source, "/removals/").stream()
-                .filter(name -> !before.contains(name))
-                .forEach(source.store()::lose);
-
-        release = Levels.OF_THIS_RELEASE;
+        World world = source.cluster.world;
         source.cluster.nodeMachines().forEach(Machine::kill);
+        source.store().lose(objects(source, "/removals/").getFirst());
+        Archive archive = new Archives(world.addMachine("older").start(), () -> BackupSetting.NONE).open(URL);
+        for (String name : objects(source, "/removals/")) {
+            ByteReader object = world.await(archive.get(name), 10_000);
+            String unchained = name.replaceFirst("-[0-9a-f]{16}-0$", "");
+            world.await(archive.put(unchained, new ByteWriter().raw(object.raw(object.remaining()))), 10_000);
+            source.store().lose(name);
+        }
+        assertThat(objects(source, "/removals/")).hasSize(2).allMatch(name -> name.matches(".*-small-[0-9a-f]{16}"));
+
         source.cluster.startStopped();
         settle(source);
-        source.cluster.world.await(source.cluster.administration("n0").finalizeUpgrade(), 10_000);
         settle(source);
 
         RestoreFixture target = source.elsewhere();
@@ -87,7 +91,8 @@ class RemovalsChainTest {
     }
 
     private RestoreFixture archivedShop() {
-        var source = new RestoreFixture(new TestCluster(1, TestCluster.TINY, _ -> 1L << 30, 3, _ -> 1, _ -> release));
+        var source = new RestoreFixture(
+                new TestCluster(1, TestCluster.TINY, _ -> 1L << 30, 3, _ -> 1, _ -> Levels.OF_THIS_RELEASE));
         source.tenant("shop", 1);
         add(source, "shop", "ada", "dan");
         source.archive();

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The only snapshot is of the fourth edition, and the log after it passes a finalization under load. */
+/** The only snapshot is of the fifth edition, and the log after it passes a finalization under load. */
 @Tag("long")
 class RestoreAcrossUpgradeTest {
     private static final List<String> FORMS =
@@ -31,7 +31,7 @@ class RestoreAcrossUpgradeTest {
     private static final long DAY = Duration.ofDays(1).toMillis();
 
     private final List<Event> sent = new ArrayList<>();
-    private Levels release = new Levels(Levels.FIRST, Levels.FIRST);
+    private Levels release = new Levels(Levels.SECOND, Levels.SECOND);
     private TestCluster cluster;
     private Random random;
 

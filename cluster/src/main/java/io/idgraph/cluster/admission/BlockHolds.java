@@ -2,7 +2,6 @@ package io.idgraph.cluster.admission;
 
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.api.Directory;
-import io.idgraph.control.api.Levels;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
@@ -62,9 +61,8 @@ final class BlockHolds {
     /** Gives false if one of them lacks the room. One that does not answer has been judged by its last survey. */
     CompletableFuture<Boolean> holdOnPeers(List<String> members, long bytes, CompletableFuture<?> until) {
         long id = loop.random().nextLong();
-        List<String> peers = members.stream()
-                .filter(node -> !node.equals(calls.localNode()) && directory.level() >= Levels.SECOND)
-                .toList();
+        List<String> peers =
+                members.stream().filter(node -> !node.equals(calls.localNode())).toList();
         Futures.whenDone(until, (_, _) -> peers.forEach(peer -> Futures.detach(ask(peer, id, 0))));
         List<CompletableFuture<Boolean>> answers =
                 peers.stream().map(peer -> ask(peer, id, bytes)).toList();

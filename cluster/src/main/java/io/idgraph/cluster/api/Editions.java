@@ -1,7 +1,6 @@
 package io.idgraph.cluster.api;
 
 import io.idgraph.control.api.Feature;
-import io.idgraph.control.api.Levels;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.rpc.Failure;
@@ -23,10 +22,7 @@ public final class Editions {
     private Editions() {}
 
     public static Edition at(int level) {
-        if (Feature.SIXTH_EDITION.isOnAt(level)) {
-            return Edition.SIXTH;
-        }
-        return level >= Levels.SECOND ? Edition.FIFTH : COMMON;
+        return Feature.SIXTH_EDITION.isOnAt(level) ? Edition.SIXTH : Edition.FIFTH;
     }
 
     /** A node of the last release would stop at a tenant of a later edition. */

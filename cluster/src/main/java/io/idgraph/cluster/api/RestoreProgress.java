@@ -1,6 +1,5 @@
 package io.idgraph.cluster.api;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -86,12 +85,9 @@ public record RestoreProgress(
         return new RestoreProgress(done, share, error, results);
     }
 
-    /** The losses are left out at the first cluster level. */
-    public ByteWriter writeTo(ByteWriter out, int level) {
+    public ByteWriter writeTo(ByteWriter out) {
         out.bool(done).i64(Double.doubleToLongBits(share)).optionalString(error).list(results, Result::writeTo);
-        if (level >= Levels.SECOND) {
-            results.forEach(result -> out.strings(result.losses()));
-        }
+        results.forEach(result -> out.strings(result.losses()));
         return out;
     }
 }

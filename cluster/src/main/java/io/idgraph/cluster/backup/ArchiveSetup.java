@@ -10,7 +10,6 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.backup.BackupMessages.CheckArchive;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
-import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -106,10 +105,6 @@ final class ArchiveSetup {
         }
         return Registers.read(context.archives().open(next.url())).thenApply(registers -> {
             List<Long> withTenants = registers.clustersWithAnyOf(Set.of(), catalog.tenants());
-            if (context.directory().level() < Levels.SECOND) {
-                requireFirstLevel(registers, withTenants, next.url());
-                return false;
-            }
             List<Long> kin = Leaving.forebears(registers, catalog);
             if (!kin.isEmpty()
                     && kin.stream().allMatch(folder -> beganSinceRestore(registers.coldErasOf(folder), isFirst))) {
@@ -123,18 +118,6 @@ final class ArchiveSetup {
             // A drill has the keys too, and a folder that this cluster wrote since its restore has been marked as left.
             return !withTenants.isEmpty() && !registers.wasLeft(withTenants.getLast());
         });
-    }
-
-    /** The first level has no such census, and a new folder would hide the others from a later one. Its registers have no seeds. */
-    private static void requireFirstLevel(Registers registers, List<Long> folders, String url) {
-        if (registers.names().stream()
-                .flatMap(name -> registers.named(name).stream())
-                .anyMatch(source -> source.seed() != null && folders.contains(source.cluster()))) {
-            throw new ServiceException(
-                    Failure.CONFLICT,
-                    "the archive " + url
-                            + " has this cluster's tenants from a later level; run idgraph upgrade finalize first");
-        }
     }
 
     /** Such a folder has nothing that the restore lost. Only clocks order two restores of one backup, so the first look ignores that. */

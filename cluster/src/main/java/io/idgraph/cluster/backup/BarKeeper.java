@@ -9,7 +9,6 @@ import io.idgraph.cluster.archive.BarsChain;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.BarsPage;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Futures;
@@ -31,13 +30,11 @@ final class BarKeeper {
     /** By lineage, the position through which the archive has every change. */
     private final Map<Long, Long> saved = new HashMap<>();
 
-    private int level;
     private boolean isBusy;
 
     BarKeeper(BackupContext context, Archives.Destination destination) {
         this.context = context;
         this.destination = destination;
-        level = context.directory().level();
     }
 
     /** The position up to which the archive has all the tenant's erasures and horizons. */
@@ -49,11 +46,6 @@ final class BarKeeper {
     void update(LogSurvey survey) {
         if (isBusy) {
             return;
-        }
-        if (level != context.directory().level()) {
-            // Each tenant then starts its chain, even one that never changes again.
-            level = context.directory().level();
-            saved.clear();
         }
         Map<TenantEntry, Long> changed = new LinkedHashMap<>();
         for (int id : survey.tenantsWithBars()) {
@@ -124,7 +116,6 @@ final class BarKeeper {
     }
 
     private final class Copy {
-        private final boolean isChained = context.directory().level() >= Levels.SECOND;
         private final long nonce = context.loop().random().nextLong();
         private final TenantEntry tenant;
         private final long after;
@@ -135,7 +126,7 @@ final class BarKeeper {
         Copy(TenantEntry tenant, BarsChain chain, long through) {
             this.tenant = tenant;
             this.through = through;
-            after = isChained ? chain.provenThrough() : chain.completeThrough();
+            after = chain.provenThrough();
             closesGap = after < chain.furthest();
         }
 
@@ -161,10 +152,7 @@ final class BarKeeper {
         }
 
         private CompletableFuture<Void> add(ArchivedBars.Kind kind, ByteWriter pages) {
-            int index = objects++;
-            Name name = isChained
-                    ? Name.unchained(through, kind, nonce).chained(after, index)
-                    : Name.unchained(through, kind, nonce + index);
+            Name name = Name.unchained(through, kind, nonce).chained(after, objects++);
             return folderOf(tenant).add(name, pages);
         }
     }

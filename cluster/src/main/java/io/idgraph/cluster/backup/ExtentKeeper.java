@@ -8,7 +8,6 @@ import io.idgraph.cluster.archive.ArchivedExtent.Ends;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
-import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +35,7 @@ final class ExtentKeeper {
 
     /** Pruning may be what makes room for the record, so it also goes on once the bound is void. */
     boolean allowsPruningBefore(long millis) {
-        return millis <= savedBound || isUnmarked || context.directory().level() < Levels.SECOND;
+        return millis <= savedBound || isUnmarked;
     }
 
     void checkSoon() {
@@ -48,7 +47,7 @@ final class ExtentKeeper {
         boolean isDue = surveyed.total() != savedTotal
                 || bound != savedBound
                 || context.loop().millis() >= checkAt;
-        if (isBusy || !isDue || context.directory().level() < Levels.SECOND) {
+        if (isBusy || !isDue) {
             return;
         }
         isBusy = true;

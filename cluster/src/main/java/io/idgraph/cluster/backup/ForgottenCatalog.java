@@ -7,7 +7,6 @@ import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupSetting;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.Rollback;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -41,7 +40,7 @@ final class ForgottenCatalog {
     /** Must succeed before a register is saved, since that would replace the evidence. */
     CompletableFuture<Void> ruleOut() {
         OptionalLong atLoss = context.directory().censuses().restoredVersion();
-        if (isRuledOut || atLoss.isEmpty() || context.directory().level() < Levels.SECOND) {
+        if (isRuledOut || atLoss.isEmpty()) {
             return completedFuture(null);
         }
         return hasGoneBack(atLoss.getAsLong()).thenCompose(hasGoneBack -> {

@@ -9,7 +9,6 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyHash;
-import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -62,9 +61,6 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
 
     /** A call that abandons, and has no present archive to leave, means the former ones. */
     private CompletableFuture<BackupSetting> remembering(boolean abandons, boolean awaitsMark) {
-        if (context.directory().level() < Levels.SECOND) {
-            return completedFuture(next);
-        }
         if (abandons && old.url().equals(next.url()) && old.cluster() == next.cluster()) {
             List<CompletableFuture<BackupSetting.Former>> judged =
                     old.former().stream().map(this::abandonUnlessThere).toList();
@@ -129,7 +125,7 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
     CompletableFuture<Void> markAfterChange() {
         BackupSetting now = context.catalog().setting();
         boolean hasLeft = old.writes() && old.cluster() != now.cluster();
-        return mark().thenCompose(_ -> hasLeft && context.directory().level() >= Levels.SECOND
+        return mark().thenCompose(_ -> hasLeft
                 ? put(ArchivePaths.next(old.cluster()), new ByteWriter().add(now::writeTo))
                 : completedFuture(null));
     }
@@ -138,11 +134,7 @@ record Leaving(BackupContext context, BackupSetting old, BackupSetting next) {
         if (old.writes()) {
             return old.cluster() == next.cluster() ? completedFuture(null) : put(ArchivePaths.closed(old.cluster()));
         }
-        return old.hasArchive()
-                        && !old.url().equals(next.url())
-                        && context.directory().level() >= Levels.SECOND
-                ? markForebears()
-                : completedFuture(null);
+        return old.hasArchive() && !old.url().equals(next.url()) ? markForebears() : completedFuture(null);
     }
 
     /** A restored cluster has no folder there, but may revoke the keys of those that it came from. */

@@ -7,7 +7,6 @@ import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupCatalog;
-import io.idgraph.control.api.Levels;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -116,9 +115,7 @@ final class RegisterKeeper {
         long version = context.directory().version();
         var register = new Register(
                 false,
-                context.directory().level() >= Levels.SECOND
-                        ? Register.namesAndSeedsOf(catalog.tenants(), unborn)
-                        : Register.namesOf(catalog.tenants()),
+                Register.namesAndSeedsOf(catalog.tenants(), unborn),
                 catalog.keys(),
                 catalog.revoked(),
                 List.copyOf(context.directory().deletions().all()),
@@ -191,7 +188,7 @@ final class RegisterKeeper {
 
     /** The folder that noted a drill may be deleted before the drill's. Never fails. */
     private CompletableFuture<Void> inheritRivals() {
-        if (hasInherited || context.directory().level() < Levels.SECOND) {
+        if (hasInherited) {
             return CompletableFuture.completedFuture(null);
         }
         return Registers.read(archive)

@@ -6,7 +6,6 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.CensusResult.Finding;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
@@ -37,7 +36,6 @@ final class Case {
     private final OpenCensus census;
     private final Set<Integer> reported;
     private final List<Part> setAsideWithSeed;
-    private final int level;
 
     /** The parts are by shard. The tenant is null if the directory lacks it. */
     Case(
@@ -46,9 +44,7 @@ final class Case {
             SortedMap<Integer, Part> parts,
             OpenCensus census,
             Set<Integer> reported,
-            List<Part> setAsideWithSeed,
-            int level) {
-        this.level = level;
+            List<Part> setAsideWithSeed) {
         this.setAsideWithSeed = setAsideWithSeed;
         this.tenant = tenant;
         this.listed = listed;
@@ -186,8 +182,7 @@ final class Case {
 
     /** The home has taken its last range, so the write sets that it cannot follow would only empty it. */
     private boolean isFormerSliceBehind(Part home, int shard) {
-        return level >= Levels.SECOND
-                && shard != home.shard()
+        return shard != home.shard()
                 && isNeeded(home, shard)
                 && !home.standing().slices().contains(shard)
                 && partOn(shard).certainPosition() <= stateOf(home).certainPosition()

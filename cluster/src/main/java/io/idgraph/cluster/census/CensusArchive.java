@@ -23,7 +23,6 @@ import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.Directory;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
@@ -85,7 +84,7 @@ final class CensusArchive {
 
     /** The cluster whose disks these are may still be running. */
     private CompletableFuture<Void> noteForks(Archive archive, long era) {
-        if (backups.setting().writes() || directory.level() < Levels.SECOND) {
+        if (backups.setting().writes()) {
             return CompletableFuture.completedFuture(null);
         }
         return archive.clusters()

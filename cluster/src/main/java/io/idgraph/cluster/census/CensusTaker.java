@@ -122,8 +122,7 @@ public final class CensusTaker {
                 reports,
                 censuses.listed(),
                 ref -> directory.isReplaced(ref.id(), ref.seed()),
-                ref -> directory.deletions().covers(ref.id(), ref.seed()),
-                directory.level());
+                ref -> directory.deletions().covers(ref.id(), ref.seed()));
         return archive.reaches(census, reports, tally.mayHaveLostEntries())
                 .thenApply(reaches -> tally.rulings(reaches, censuses::verdictOn, directory.lossSeconds()))
                 .thenCompose(rulings -> {

@@ -35,8 +35,7 @@ final class Tally {
             List<ShardReport> reports,
             List<TenantEntry> listed,
             Predicate<TenantRef> isReplaced,
-            Predicate<TenantRef> isDeleted,
-            int level) {
+            Predicate<TenantRef> isDeleted) {
         hasServed = census.coversAll() && ShardReport.areAllOpen(reports);
         SortedSet<Integer> reported =
                 reports.stream().map(ShardReport::shard).collect(Collectors.toCollection(TreeSet::new));
@@ -59,14 +58,12 @@ final class Tally {
                             Objects.requireNonNullElseGet(parts.remove(ref), TreeMap::new),
                             census,
                             reported,
-                            setAside.getOrDefault(ref.seed(), List.of()),
-                            level),
+                            setAside.getOrDefault(ref.seed(), List.of())),
                     entry,
                     census);
         }
         parts.forEach((ref, found) -> {
-            var unlisted =
-                    new Case(ref, null, found, census, reported, setAside.getOrDefault(ref.seed(), List.of()), level);
+            var unlisted = new Case(ref, null, found, census, reported, setAside.getOrDefault(ref.seed(), List.of()));
             if (unlisted.hasRecords() && !isDeleted.test(ref) && ids.add(ref.id())) {
                 sortUnlisted(unlisted, isReplaced.test(ref));
             }

@@ -4,7 +4,6 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.state.Leap;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.platform.Loop;
@@ -47,12 +46,10 @@ final class Descriptions {
     /** Nothing else would tell this node that a tenant with a fixed spelling has been upgraded since. */
     void watchForUpgrades(IntSupplier level) {
         loop.schedule(UPGRADE_WATCH_MILLIS, () -> {
-            if (level.getAsInt() >= Levels.SECOND
-                    && fixedSpellings
-                            .keySet()
-                            .removeIf(tenant -> upgradeTimes
-                                    .getOrDefault(tenant, Upgrades.PENDING)
-                                    .isPendingAt(level.getAsInt()))) {
+            if (fixedSpellings
+                    .keySet()
+                    .removeIf(tenant ->
+                            upgradeTimes.getOrDefault(tenant, Upgrades.PENDING).isPendingAt(level.getAsInt()))) {
                 version.incrementAndGet();
             }
             watchForUpgrades(level);

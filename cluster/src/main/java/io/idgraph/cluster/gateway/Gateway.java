@@ -28,7 +28,6 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.Directory;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.answer.RetractionPage;
@@ -106,8 +105,7 @@ public final class Gateway {
         this.groups = groups;
         this.directory = directory;
         router = new HomeRouter(loop, groups, directory);
-        var requestIds = new RequestIds(
-                loop, calls.localNode(), () -> directory.level() >= Levels.SECOND ? directory.roughMillis() : 0);
+        var requestIds = new RequestIds(loop, calls.localNode(), directory::roughMillis);
         descriptions = new Descriptions(loop, router);
         descriptions.watchForUpgrades(directory::level);
         events = new EventSender(router, descriptions, groups, requestIds);

@@ -7,7 +7,6 @@ import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.shard.Commands.SetPolicy;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.Directory;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Policy;
@@ -49,32 +48,22 @@ record PolicyWriter(
 
     /**
      * Its caller may mean to make a successor, so it must not succeed on a tenant whose deletion this node has missed.
-     * From the second level, that tenant's home refuses it.
+     * That tenant's home refuses it.
      */
     CompletableFuture<TenantInfo> put(String name, PolicyChange change, long deadline) {
-        var isCurrent = new CompletableFuture<Boolean>();
         return refuseIfSentBeforeDeletion(name, change, deadline)
-                .thenCompose(_ -> put(name, () -> findOrCreate(name, change, isCurrent, deadline), change, deadline))
-                .thenCompose(
-                        info -> isCurrent.thenCompose(
-                                current -> current
-                                        ? CompletableFuture.completedFuture(info)
-                                        : ServiceException.failed(
-                                                Failure.UNAVAILABLE,
-                                                "the policy is saved, but the control group has not confirmed that the tenant still exists")));
+                .thenCompose(_ -> put(name, () -> findOrCreate(name, change, deadline), change, deadline));
     }
 
     /** A policy can be changed while the control group is silent. A call that has waited undoes no deletion. */
-    private CompletableFuture<TenantEntry> findOrCreate(
-            String name, PolicyChange change, CompletableFuture<Boolean> isCurrent, long deadline) {
+    private CompletableFuture<TenantEntry> findOrCreate(String name, PolicyChange change, long deadline) {
         CompletableFuture<TenantEntry> found = directory.ensureTenant(name, deadline);
         if (found.state() != Future.State.SUCCESS) {
-            isCurrent.complete(true);
             return found;
         }
         return directory
                 .refresh(Math.min(deadline, loop.millis() + CONTROL_WAIT_MILLIS))
-                .handle((_, thrown) -> isCurrent.complete(thrown == null || directory.level() >= Levels.SECOND))
+                .exceptionally(_ -> null)
                 .thenCompose(_ -> directory.cachedTenant(found.resultNow().id()) != null || isFresh(change)
                         ? directory.ensureTenant(name, deadline)
                         : deletedMeanwhile(name));
@@ -190,7 +179,7 @@ record PolicyWriter(
     }
 
     private SetPolicy.Dating datingOf(PolicyChange change) {
-        if (change.origin() == null || directory.level() < Levels.SECOND) {
+        if (change.origin() == null) {
             return SetPolicy.Dating.NONE;
         }
         return isFresh(change) ? SetPolicy.Dating.FRESH : SetPolicy.Dating.LATE;

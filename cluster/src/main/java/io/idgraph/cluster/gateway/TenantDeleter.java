@@ -5,7 +5,6 @@ import io.idgraph.cluster.recovery.TenantFence;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Directory;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.CallOrder;
@@ -65,9 +64,6 @@ record TenantDeleter(
     }
 
     private CompletableFuture<Void> endHome(TenantEntry tenant, long sentAt) {
-        if (directory.level() < Levels.SECOND) {
-            return CompletableFuture.completedFuture(null);
-        }
         HomeRouter.Body order = (out, _) -> new HomeEnds.Order(tenant.seed(), sentAt, isLate()).writeTo(out);
         return router.toLeader(tenant, Method.END_HOME, order, deadline)
                 .thenAccept(_ -> {})

@@ -113,7 +113,7 @@ public final class HomeWrites {
         RequestId id = request.id();
         boolean isNew = request.mayCreate() && withHomeHere(shard, ref.id()) == null;
         var body = isNew ? request.body().under(Editions.at(shards.settledLevelOf(shard))) : request.body();
-        var command = body.atLevel(shard.level()).commandFor(ref).carrying(List.of(new RequestPart(id, 0, 1)));
+        var command = body.commandFor(ref).carrying(List.of(new RequestPart(id, 0, 1)));
         if (isNew && shard.tenantInAnyState(ref.id()) == null) {
             sequencers.requireRoomForTenant(shard, ref.id());
         }

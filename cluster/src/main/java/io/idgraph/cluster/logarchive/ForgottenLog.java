@@ -9,7 +9,6 @@ import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.Verdict;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +22,6 @@ import java.util.concurrent.CompletableFuture;
  */
 record ForgottenLog(LeaderContext context, Shard shard, Archive archive) {
     CompletableFuture<Void> check(List<LogObjectName> names) {
-        if (context.directory().level() < Levels.SECOND) {
-            return completedFuture(null);
-        }
         ArchiveMarks marks = shard.histories().archived();
         List<LogObjectName> forgotten = names.stream()
                 .filter(name -> name.sequence() >= marks.objectsUnder(name.cluster()))

@@ -14,7 +14,6 @@ import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Purges;
 import io.idgraph.control.api.BackupSetting;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.state.Erasures;
 import io.idgraph.platform.Problem;
@@ -73,7 +72,6 @@ public final class Purger {
     private long quietTicks;
     private long neededTicks;
     private boolean needsWave;
-    private boolean hasFreedTenant;
 
     public Purger(LeaderContext context, Calls calls, Shards shards, Sequencers sequencers) {
         this.calls = calls;
@@ -92,11 +90,6 @@ public final class Purger {
             return waveEnded(shards.leader(done.shard()), done.orders());
         });
         context.loop().every(TICK_MILLIS, this::tick);
-    }
-
-    /** For a tenant that has been freed. A node of 0.5.0 that has given up its shards keeps its entries until a wave comes. */
-    public void rewriteAllNodes() {
-        hasFreedTenant |= context.directory().level() < Levels.SECOND;
     }
 
     public List<Problem> problems() {
@@ -120,12 +113,11 @@ public final class Purger {
         // The news of a wave's end is lost if it meets a home that is moving.
         quietTicks = waves.isEmpty() && !heldByCopy.containsAll(ready.keySet()) ? quietTicks + 1 : 0;
         needsWave |= quietTicks * TICK_MILLIS > NEXT_WAVE_MILLIS;
-        needsWave = hasFreedTenant || (needsWave && !ready.isEmpty());
+        needsWave &= !ready.isEmpty();
         neededTicks = needsWave ? neededTicks + 1 : 0;
         if (neededTicks > (due.isEmpty() ? 0 : GATHER_TICKS)
                 && (waves.isEmpty() || waves.getLast().ageMillis() >= NEXT_WAVE_MILLIS)) {
             needsWave = false;
-            hasFreedTenant = false;
             waves.subList(Math.min(1, waves.size()), waves.size()).clear();
             waves.add(new Wave(
                     context,
@@ -189,7 +181,7 @@ public final class Purger {
         Purges next = !setting.hasArchive()
                         && setting.holdingPurgesOf(entry.lineage()).isEmpty()
                 ? purges.listed(Purges.Listing.NO_ARCHIVE, ArchiveMarks.NO_ARCHIVE)
-                : purges.countingIn(shard.level() >= Levels.SECOND ? folder() : ArchiveMarks.NO_ARCHIVE);
+                : purges.countingIn(folder());
         if (next.equals(purges)) {
             next = purges.seeing(new Purges.Reach(erasures.latest(), erasures.lastMention()), now, hours);
         }

@@ -5,9 +5,7 @@ import io.idgraph.cluster.purge.PurgeMessages.AwaitRewrites;
 import io.idgraph.cluster.purge.PurgeMessages.PurgeNode;
 import io.idgraph.cluster.purge.PurgeMessages.PurgeShard;
 import io.idgraph.cluster.state.Purges;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -124,12 +122,7 @@ final class Wave {
                 .toList());
     }
 
-    /** A node of 0.5.0 can only say that it is up. It then drops its stale replicas within seconds. */
     private CompletableFuture<Boolean> isClean(String node) {
-        if (context.directory().level() < Levels.SECOND) {
-            return calls.call(node, Method.ASK_REWRITES, new ByteWriter().varint(ShardEntry.CONTROL_GROUP), ASK_MILLIS)
-                    .thenApply(_ -> true);
-        }
         var request = new PurgeNode(rewrites, orders.stream().map(Order::tenant).toList());
         return calls.call(node, Method.PURGE_NODE, request.encode(), ASK_MILLIS).thenApply(ByteReader::bool);
     }

@@ -3,7 +3,6 @@ package io.idgraph.cluster.quota;
 import io.idgraph.cluster.quota.QuotaMessages.LeaseQuota;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.control.api.Directory;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
@@ -57,7 +56,7 @@ final class HomeBuckets {
                 TokenBucket bucket = bucketOf(request.tenant, request.rate, request.perSecond);
                 bucket.giveBack(request.unused);
                 TokenBucket.Grant grant = bucket.grant(request.ask, loop.millis());
-                if (grant.tokens() > 0 && directory.level() >= Levels.SECOND) {
+                if (grant.tokens() > 0) {
                     tellOfDebt(calls, request, bucket, replicas, new HashSet<>());
                 }
                 grant.writeTo(out);

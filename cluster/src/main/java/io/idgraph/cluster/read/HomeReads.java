@@ -15,7 +15,6 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Purges;
 import io.idgraph.cluster.state.View;
-import io.idgraph.control.api.Levels;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.ReadPlanner;
@@ -62,10 +61,8 @@ public final class HomeReads {
         var address = Address.read(in);
         return whenReadable(address, in.zigzag(), (_, home) -> {
             Home rules = home.rules();
-            Purges purges = context.directory().level() >= Levels.SECOND
-                    ? home.purges()
-                            .countingIn(context.directory().backups().setting().cluster())
-                    : home.purges();
+            Purges purges = home.purges()
+                    .countingIn(context.directory().backups().setting().cluster());
             var info = new TenantInfo(
                     rules.policy(),
                     rules.position(),

@@ -18,14 +18,12 @@ public final class Freeing {
 
     private final LeaderContext context;
     private final Shards shards;
-    private final Runnable afterFreeing;
     private int deletionsSeen;
     private long nextAt;
 
-    public Freeing(LeaderContext context, Shards shards, Runnable afterFreeing) {
+    public Freeing(LeaderContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
-        this.afterFreeing = afterFreeing;
         nextAt = context.loop().millis() + PERIOD_MILLIS;
     }
 
@@ -45,7 +43,7 @@ public final class Freeing {
             // A census may have opened, or have taken a tenant back, without this node's knowing.
             Futures.onSuccess(
                     context.directory().refresh(context.deadline()),
-                    _ -> due().toList().forEach(one -> Futures.onSuccess(one.free(), _ -> afterFreeing.run())));
+                    _ -> due().toList().forEach(one -> Futures.detach(one.free())));
         }
     }
 

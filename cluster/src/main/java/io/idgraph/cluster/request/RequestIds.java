@@ -21,7 +21,7 @@ public final class RequestIds {
     private final LongLinkedOpenHashSet open = new LongLinkedOpenHashSet();
     private long nextNumber;
 
-    /** @param dateMillis the cluster's time, or 0 at the first level, whose replicas may not heed it */
+    /** @param dateMillis the cluster's time */
     public RequestIds(Loop loop, String nodeId, LongSupplier dateMillis) {
         this.dateMillis = dateMillis;
         // A home forgets an undated life after four more of its series. Those take longer than any call of that life

@@ -21,7 +21,6 @@ import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.rpc.Failure;
@@ -404,8 +403,7 @@ final class RestoreJob {
 
     /** A cluster that has another archive goes on without this one from the start. */
     private CompletableFuture<Void> markSources() {
-        if (context.directory().level() < Levels.SECOND
-                || context.directory().backups().setting().url().equals(archive.url())) {
+        if (context.directory().backups().setting().url().equals(archive.url())) {
             return CompletableFuture.completedFuture(null);
         }
         List<Origin> origins = tenants.values().stream()
@@ -441,9 +439,6 @@ final class RestoreJob {
     }
 
     private CompletableFuture<Void> noteForks(long era) {
-        if (context.directory().level() < Levels.SECOND) {
-            return CompletableFuture.completedFuture(null);
-        }
         return Sweep.over(logs.entrySet(), log -> {
             List<Long> heirs = tenants.values().stream()
                     .filter(tenant -> !tenant.isCopy() && tenant.origin().base().cluster() == log.getKey())

@@ -10,7 +10,6 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.restore.RestoreMessages.AskRestore;
 import io.idgraph.cluster.restore.RestoreMessages.TakeOverRestores;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Replicas;
@@ -107,26 +106,22 @@ public final class Restores {
         keep(id, found.job());
         return found.job()
                 .endOrAfter(WAIT_MILLIS)
-                .thenApply(_ -> found.job()
-                        .progress(after)
-                        .writeTo(new ByteWriter(), context.directory().level()));
+                .thenApply(_ -> found.job().progress(after).writeTo(new ByteWriter()));
     }
 
     private void announce(TakeOverRestores later) {
         giveWayTo(later);
-        if (context.directory().level() >= Levels.SECOND) {
-            ByteWriter request = later.encode();
-            context.directory()
-                    .backups()
-                    .nodes()
-                    .forEach(node -> Futures.detach(context.groups()
-                            .toNode(
-                                    node,
-                                    ShardEntry.CONTROL_GROUP,
-                                    Method.TAKE_OVER_RESTORES,
-                                    request,
-                                    context.deadline())));
-        }
+        ByteWriter request = later.encode();
+        context.directory()
+                .backups()
+                .nodes()
+                .forEach(node -> Futures.detach(context.groups()
+                        .toNode(
+                                node,
+                                ShardEntry.CONTROL_GROUP,
+                                Method.TAKE_OVER_RESTORES,
+                                request,
+                                context.deadline())));
     }
 
     private void giveWayTo(TakeOverRestores later) {

@@ -16,7 +16,6 @@ import io.idgraph.cluster.replay.Witness;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.KeyEntry;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.graph.policy.Edition;
@@ -283,10 +282,7 @@ final class TenantRestore {
     }
 
     private CompletableFuture<Void> addArchivedWitness(long era) {
-        if (log == null
-                || origin.endsWith(log)
-                || hasSourceItself
-                || context.directory().level() < Levels.SECOND) {
+        if (log == null || origin.endsWith(log) || hasSourceItself) {
             return CompletableFuture.completedFuture(null);
         }
         String unusedName = "last-" + build.lineage().text();
@@ -297,7 +293,7 @@ final class TenantRestore {
     }
 
     private CompletableFuture<Void> addLiveWitness() {
-        if (live == null || context.directory().level() < Levels.SECOND) {
+        if (live == null) {
             return CompletableFuture.completedFuture(null);
         }
         return new Witnesses(tools, patience, origin)

@@ -5,7 +5,6 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
-import io.idgraph.control.api.Levels;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
@@ -20,8 +19,7 @@ public final class Commands {
     /**
      * It is void unless the shard is still as the census saw it.
      *
-     * @param epochOwed that of the write set which takes the slice's last range, if it is to count as having that. Otherwise 0, as
-     *     always at the first level
+     * @param epochOwed that of the write set which takes the slice's last range, if it is to count as having that. Otherwise 0
      */
     public record Yield(long lastMoveSeen, long epochSeen, Standing winner, long epochOwed) {
         /** Takes the rest of the reader. */
@@ -102,7 +100,7 @@ public final class Commands {
 
         /** What the home does with the time in the change's origin. */
         public enum Dating {
-            /** Nothing, as at the first level. */
+            /** Nothing. */
             NONE,
             /** It keeps it. */
             FRESH,
@@ -112,10 +110,6 @@ public final class Commands {
 
         public SetPolicy(PolicyChange change, long positionSeen, @Nullable Leap leap) {
             this(change, positionSeen, leap, Dating.NONE);
-        }
-
-        public SetPolicy atLevel(int level) {
-            return level >= Levels.SECOND ? this : new SetPolicy(change, positionSeen, leap);
         }
 
         public SetPolicy under(Edition edition) {

@@ -7,7 +7,7 @@ import io.idgraph.control.api.Levels;
 final class AnyLevel implements ClusterLevel {
     @Override
     public int current() {
-        return Levels.FIRST;
+        return Levels.SECOND;
     }
 
     @Override

@@ -15,7 +15,7 @@ public interface BackupCatalog {
     /** Gives false if another change came first. Completes once every reachable node knows. */
     CompletableFuture<Boolean> replace(BackupSetting before, BackupSetting setting, TimeLimit call, long deadline);
 
-    /** Whether the cluster has written to no archive since its disks went back. It is false at the first level. */
+    /** Whether the cluster has written to no archive since its disks went back.  */
     boolean awaitsArchive();
 
     /** As {@link #replace}, but every tenant and key then waits for a census to compare it with the new archive. */

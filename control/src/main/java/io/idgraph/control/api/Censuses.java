@@ -28,7 +28,7 @@ public interface Censuses {
     /** Every tenant and stand-in that the directory lists. */
     List<TenantEntry> listed();
 
-    /** The version that the directory had before a restore or a power loss, until a census of all has ended. At the first level a restart forgets it. A backup that was not writing to its archive has none. */
+    /** The version that the directory had before a restore or a power loss, until a census of all has ended.  A backup that was not writing to its archive has none. */
     OptionalLong restoredVersion();
 
     /** Those of the cold restores that these disks have been through at the second level, oldest first. */
@@ -39,10 +39,10 @@ public interface Censuses {
 
     CompletableFuture<Void> noteClaim(long era, long deadline);
 
-    /** Saves a verdict outside any census, for the tenant's recovery. Only at the second level. */
+    /** Saves a verdict outside any census, for the tenant's recovery.  */
     CompletableFuture<Void> noteFork(int tenant, Verdict verdict, long deadline);
 
-    /** Stops the writing to the archive, and opens a census of all. Only at the second level. */
+    /** Stops the writing to the archive, and opens a census of all.  */
     CompletableFuture<Void> noteRollback(Rollback rollback, long deadline);
 
     /** Adds those of the keys that are neither known nor revoked, and sets the quotas of these tenants. */

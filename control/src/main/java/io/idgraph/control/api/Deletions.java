@@ -22,7 +22,7 @@ public interface Deletions {
     /** Ends the tenants and revokes their keys. It may be repeated. Gives the nodes that have not confirmed it. */
     CompletableFuture<List<String>> commit(List<Deletion> deletions, long deadline);
 
-    /** The same for a client's call, whose date is kept for a while from the second level. */
+    /** The same for a client's call, whose date is kept for a while. */
     CompletableFuture<List<String>> commit(Deletion deletion, long sentAt, long deadline);
 
     /** When that tenant's deletion was sent, or 0 if that is not kept. */

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * @param seal that of the last restore, if any
  * @param plan how that restore went on, or null while the node is sealed
  * @param level the highest that anything in the directory may have
- * @param earlier those since the last restore that went on here, oldest first. The first level keeps none
+ * @param earlier those since the last restore that went on here, oldest first
  */
 record ClusterFile(
         String node,
@@ -98,7 +98,7 @@ record ClusterFile(
     }
 
     ClusterFile markedBy(Seal next) {
-        if (seal == null || seal.number() == Seal.UNDRAWN || level < Levels.SECOND) {
+        if (seal == null || seal.number() == Seal.UNDRAWN) {
             return sealedBy(next);
         }
         List<EarlierSeal> all = Stream.concat(

@@ -2,7 +2,6 @@ package io.idgraph.control.leader;
 
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ApiKeys;
@@ -200,14 +199,10 @@ public final class LeaderRequests {
                 !mayHaveChangedHands(key.tenant(), knownVersion),
                 Failure.UNAVAILABLE,
                 "the tenant " + key.tenant() + " may have been deleted and made again since this call began");
-        return commit(
-                        catalog.level() >= Levels.SECOND
-                                ? new Change.TenantKeyCreated(tenant, key)
-                                : new Change.KeyCreated(key))
-                .thenRun(() -> {
-                    require(holderOf(key.tenant()) == tenant, Failure.UNAVAILABLE, "the tenant has just been replaced");
-                    requireMade(key);
-                });
+        return commit(new Change.TenantKeyCreated(tenant, key)).thenRun(() -> {
+            require(holderOf(key.tenant()) == tenant, Failure.UNAVAILABLE, "the tenant has just been replaced");
+            requireMade(key);
+        });
     }
 
     private int holderOf(String name) {

@@ -47,7 +47,7 @@ public record NodeLoad(
         out.add(memory::writeTo).varint(busyPercent).bool(starved);
     }
 
-    /** From the second level, these end a heartbeat. */
+    /** These end a heartbeat. */
     public void writeIdentifiers(ByteWriter out) {
         shards.forEach(shard -> shard.tenants().forEach(tenant -> out.varint(tenant.identifiers())));
     }

@@ -45,9 +45,6 @@ public final class CatalogCopy {
     private long savedEdits;
     private boolean saveFailed;
 
-    /** Stands in for the catalog's version at a loss, which the first level does not store. It is 0 if unknown. */
-    long versionBeforeRestore;
-
     public CatalogCopy(Platform platform) {
         network = platform.network();
         file = new CatalogFile(platform.disk());

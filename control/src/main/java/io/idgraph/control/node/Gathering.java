@@ -89,7 +89,6 @@ public final class Gathering {
         this.copy = copy;
         RestorePlan plan = identity.plan();
         if (plan != null && !isOver()) {
-            noteRestoredVersion();
             learnAddresses(plan);
         }
     }
@@ -335,15 +334,9 @@ public final class Gathering {
         learnAddresses(plan);
         NavigableMap<Integer, Restart> restarts = new TreeMap<>();
         if (plan.names(self.id(), Objects.requireNonNull(identity.seal()))) {
-            noteRestoredVersion();
             plan.groups().keySet().forEach(group -> restarts.put(group, plan.restartOf(group)));
         }
         Futures.onSuccess(local.prepareRestarts(restarts), _ -> identity.follow(plan));
-    }
-
-    private void noteRestoredVersion() {
-        copy.versionBeforeRestore =
-                copy.catalog().backup().writes() ? copy.catalog().version() : 0;
     }
 
     /** The listed nodes that are not gone, in order. */

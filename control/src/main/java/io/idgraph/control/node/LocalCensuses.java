@@ -3,7 +3,6 @@ package io.idgraph.control.node;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.KeyEntry;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.Rollback;
@@ -60,9 +59,7 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
 
     @Override
     public OptionalLong restoredVersion() {
-        long version = copy.catalog().level() < Levels.SECOND
-                ? copy.versionBeforeRestore
-                : copy.catalog().losses().versionAtLoss();
+        long version = copy.catalog().losses().versionAtLoss();
         return version == 0 ? OptionalLong.empty() : OptionalLong.of(version);
     }
 
@@ -78,9 +75,7 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
 
     @Override
     public CompletableFuture<Void> noteClaim(long era, long deadline) {
-        return copy.catalog().level() < Levels.SECOND
-                ? CompletableFuture.completedFuture(null)
-                : link.commit(deadline, new Change.EraClaimed(era));
+        return link.commit(deadline, new Change.EraClaimed(era));
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
@@ -68,11 +67,7 @@ record LocalDeletions(Loop loop, CatalogCopy copy, ControlLink link) implements 
     @Override
     public CompletableFuture<List<String>> commit(Deletion deletion, long sentAt, long deadline) {
         Change change = new Change.TenantDeleted(deletion);
-        return commitAndSpread(
-                deadline,
-                copy.catalog().level() < Levels.SECOND
-                        ? change
-                        : new Change.Dated(SettingDates.deletionOf(deletion.tenant()), sentAt, change));
+        return commitAndSpread(deadline, new Change.Dated(SettingDates.deletionOf(deletion.tenant()), sentAt, change));
     }
 
     @Override

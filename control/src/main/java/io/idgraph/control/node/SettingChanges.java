@@ -1,6 +1,5 @@
 package io.idgraph.control.node;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.rpc.CallOrder;
 import io.idgraph.rpc.Failure;
@@ -13,9 +12,6 @@ import java.util.function.LongSupplier;
 record SettingChanges(CatalogCopy copy, ControlLink link, LongSupplier clusterMillis) {
     /** The caller sees from the catalog whether it has taken effect. */
     CompletableFuture<Void> commit(int subject, Change change, TimeLimit call, long deadline) {
-        if (copy.catalog().level() < Levels.SECOND) {
-            return link.commit(deadline, change);
-        }
         long age = call.ageMillis();
         long sentAt = clusterMillis.getAsLong() - age;
         long last = copy.catalog().settingDates().of(subject);

@@ -69,7 +69,7 @@ public final class Api implements Application {
                         new MixedEventCalls(tenants, intake).routes(),
                         new LookupCalls(tenants, new LongParses()).routes(),
                         new ProfileCalls(tenants).routes(),
-                        new SubjectCalls(tenants, intake::level).routes(),
+                        new SubjectCalls(tenants).routes(),
                         new RecoveryCalls(tenants).routes(),
                         new FeedCalls(tenants, readShares, authenticator).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),

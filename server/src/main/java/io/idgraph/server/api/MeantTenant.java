@@ -2,7 +2,6 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
@@ -50,12 +49,6 @@ record MeantTenant(IdentityService service, Administration administration) {
         if (caller != null && caller.tenant() != null && administration.isRevoked(caller.key())) {
             throw Authenticator.unknownKey();
         }
-    }
-
-    /** Null while some nodes may run a release that would refuse the parameter. */
-    @Nullable
-    String idOf(TenantEntry tenant) {
-        return administration.level() >= Levels.SECOND ? tenant.lineage().text() : null;
     }
 
     private static boolean fits(Call call, @Nullable TenantEntry tenant) {

@@ -3,7 +3,6 @@ package io.idgraph.server.api;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
-import io.idgraph.control.api.Levels;
 import io.idgraph.graph.answer.RetractionPage;
 import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
@@ -15,16 +14,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** All that a tenant keeps on one person. */
-record SubjectCalls(Tenants tenants, IntSupplier level) {
-    /** The retractions are null while nodes of 0.5.0 may have to answer. */
-    record Kept(Subject subject, @Nullable RetractionPage retracted) {}
+record SubjectCalls(Tenants tenants) {
+    record Kept(Subject subject, RetractionPage retracted) {}
 
     private static final int SEARCHES_MAX = 2;
 
@@ -40,13 +36,9 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
                     LongFunction<CompletableFuture<Subject>> read = from -> floors.read(
                             tenant, from, least -> service.read(tenant, Query.subject(asked), least), Subject::asOf);
                     return read.apply(atLeast)
-                            .thenCompose(found -> level.getAsInt() < Levels.SECOND
-                                    ? CompletableFuture.completedFuture(new Kept(found, null))
-                                    : new Search(
-                                                    seen -> service.retractions(
-                                                            tenant, endsOf(seen, asked), seen.asOf()),
-                                                    read)
-                                            .after(found, SEARCHES_MAX));
+                            .thenCompose(found -> new Search(
+                                            seen -> service.retractions(tenant, endsOf(seen, asked), seen.asOf()), read)
+                                    .after(found, SEARCHES_MAX));
                 })
                 .thenApply(SubjectCalls::answer);
     }
@@ -102,8 +94,8 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
         ProfileView profile = found.profile();
         if (profile == null
                 && found.blocked().isEmpty()
-                && (retracted == null
-                        || (retracted.isLast() && retracted.pairs().isEmpty()))) {
+                && retracted.isLast()
+                && retracted.pairs().isEmpty()) {
             return LookupResults.unknownIdentifier(found.asOf());
         }
         return Response.json((profile == null ? 0 : profile.heldBytes()) + JsonParts.linkBytes(found.links()), json -> {
@@ -114,11 +106,9 @@ record SubjectCalls(Tenants tenants, IntSupplier level) {
             }
             JsonParts.links(json, found.links());
             JsonParts.holds(json, found.held(), null, true);
-            if (retracted != null) {
-                write(json, retracted);
-            }
+            write(json, retracted);
             JsonParts.texts(json, "blocked", found.blocked());
-            json.writeBooleanField("truncated", found.truncated() || (retracted != null && !retracted.isLast()));
+            json.writeBooleanField("truncated", found.truncated() || !retracted.isLast());
         });
     }
 

@@ -135,7 +135,7 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
             List<String> absentTypes,
             @Nullable HistoryStarts starts) {
 
-        String id = entry == null ? null : tenants.meant().idOf(entry);
+        String id = entry == null ? null : entry.lineage().text();
         List<Notice> notices = new ArrayList<>();
         info.typesKeptApart().forEach(type -> notices.add(Notice.mostlyShared(type)));
         absentTypes.forEach(type -> notices.add(Notice.absentType(type)));

@@ -1,6 +1,5 @@
 package io.idgraph.server.intake;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.event.Shown;
@@ -20,17 +19,12 @@ final class ErasureOptions {
     /** What the log adds to an entry, which can be sent again as it is. */
     private static final FieldNames FROM_LOG = new FieldNames("position", "received", "receivedat", "keyid");
 
-    private final boolean takesShown;
     private int flags;
     private boolean evenIfSeveral;
     private @Nullable String profileId;
     private @Nullable String version;
     private boolean isInvalid;
     private boolean hasUnknown;
-
-    ErasureOptions(int level) {
-        takesShown = level >= Levels.SECOND;
-    }
 
     void clear() {
         evenIfSeveral = false;
@@ -50,10 +44,10 @@ final class ErasureOptions {
         } else if (IF_ONE_PERSON.match(json)) {
             evenIfSeveral = choosesOther(json, "true", "false");
             flags |= is(json, "true") ? Flags.IF_ONE_PERSON : Flags.NONE;
-        } else if (takesShown && IF_PROFILE.match(json)) {
+        } else if (IF_PROFILE.match(json)) {
             readValue(json);
             profileId = json.textAsString();
-        } else if (takesShown && IF_VERSION.match(json)) {
+        } else if (IF_VERSION.match(json)) {
             readValue(json);
             version = json.textAsString();
         } else {

@@ -60,9 +60,7 @@ public final class EventParser {
 
     /** Reads a JSON array or JSON Lines of idgraph's own events. */
     public Submission nativeEvents(boolean linksOnly) {
-        return arrayOrLines(() -> single(new NativeFormat(linksOnly, level)))
-                .events()
-                .build();
+        return arrayOrLines(() -> single(new NativeFormat(linksOnly))).events().build();
     }
 
     /** Reads a JSON array or JSON Lines of Segment events. */
@@ -74,8 +72,7 @@ public final class EventParser {
 
     /** Reads a JSON array or JSON Lines of events that each name their tenant, whose spelling then counts. */
     public MixedSubmission mixedEvents(Addressees to, boolean isSegment, boolean linksOnly) {
-        EventFormat format =
-                isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly, level);
+        EventFormat format = isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly);
         return arrayOrLines(() -> new TenantSorter(to, format, builder(), length, origin))
                 .build();
     }

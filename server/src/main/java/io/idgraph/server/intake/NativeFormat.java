@@ -2,7 +2,6 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
 import java.util.Arrays;
@@ -31,7 +30,6 @@ final class NativeFormat implements EventFormat {
             Arrays.stream(OPS).map(op -> op.text().getBytes(US_ASCII)).toArray(byte[][]::new);
 
     private final boolean linksOnly;
-    private final boolean takesHolds;
     private @Nullable Op op;
     private long ts;
     private boolean isUnsure;
@@ -39,12 +37,10 @@ final class NativeFormat implements EventFormat {
     private boolean isOtherTenants;
     private boolean hasIdentifiers;
     private boolean hasEnvelope;
-    private final ErasureOptions erasure;
+    private final ErasureOptions erasure = new ErasureOptions();
 
-    NativeFormat(boolean linksOnly, int level) {
-        erasure = new ErasureOptions(level);
+    NativeFormat(boolean linksOnly) {
         this.linksOnly = linksOnly;
-        takesHolds = level >= Levels.SECOND;
     }
 
     @Override
@@ -102,7 +98,7 @@ final class NativeFormat implements EventFormat {
             events.refuse(RefusalReason.OTHER_TENANT);
         } else if (hasEnvelope && !hasIdentifiers) {
             events.refuse(RefusalReason.IN_ENVELOPE);
-        } else if (op == null || isMisspelt || (op == Op.HOLD && !takesHolds)) {
+        } else if (op == null || isMisspelt) {
             events.refuse(RefusalReason.UNKNOWN_OP);
         } else if (linksOnly && op != Op.LINK) {
             events.refuse(RefusalReason.FORBIDDEN_OP);

@@ -8,8 +8,7 @@ public enum RefusalReason {
     NOT_AN_OBJECT("an event is a JSON object"),
     BATCH_AS_EVENT("this is a whole batch; send each element of its \"batch\" as an event, or post it to /v1/batch"),
     UNKNOWN_TENANT("the event's tenant is missing, does not exist, or is not this key's"),
-    UNKNOWN_OP(
-            "op is one of link, unlink, release, retry, block, unblock, erase, unsuppress and, once an upgrade from 0.5.0 is finalized, hold"),
+    UNKNOWN_OP("op is one of link, unlink, release, retry, block, unblock, erase, unsuppress and hold"),
     FORBIDDEN_OP("a write key may only send links"),
     MISSING_ID("every op but link needs an id"),
     INVALID_ID("an id is valid Unicode text of at most 512 bytes"),
@@ -32,7 +31,7 @@ public enum RefusalReason {
     INVALID_OPTION(
             "an erasure's scope is profile or identifier, suppress and if_one_person are true or false, and if_profile and if_version come together, with a profile's ID and version"),
     UNKNOWN_FIELD(
-            "an erase takes only op, id, ts, tenant, identifiers, scope, suppress, if_one_person and, once an upgrade from 0.5.0 is finalized, if_profile and if_version, and an unsuppress the first five; check the spelling"),
+            "an erase takes only op, id, ts, tenant, identifiers, scope, suppress, if_one_person, if_profile and if_version, and an unsuppress the first five; check the spelling"),
     SEVERAL_PEOPLE(
             "nothing was erased, since this erasure has met a profile with more logins, emails or members than one person would; split it and use a new id, erase with the scope identifier, or confirm with if_one_person set to false"),
     PROFILE_CHANGED(

@@ -2,7 +2,6 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventWeight;
@@ -212,7 +211,7 @@ final class SubmissionBuilder {
             return false;
         }
         Flaw formFlaw = flawOf(type, json);
-        Flaw flaw = formFlaw == null ? linkFlaw() : formFlaw;
+        Flaw flaw = formFlaw == null ? normaliser.strictLinkFlaw() : formFlaw;
         if (flaw == null) {
             identifiers.add(normaliser.packed(), 0);
         } else {
@@ -224,7 +223,7 @@ final class SubmissionBuilder {
     /** Normalises the scanner's text as a value of this type. */
     Value valueOf(byte[] type, JsonScanner json, boolean isText) {
         Flaw formFlaw = isText ? flawOf(type, json) : Flaw.NOT_A_STRING;
-        Flaw flaw = formFlaw == null ? linkFlaw() : formFlaw;
+        Flaw flaw = formFlaw == null ? normaliser.strictLinkFlaw() : formFlaw;
         return new Value(
                 flaw == null ? Identifier.at(normaliser.packed(), 0) : null,
                 formFlaw == null,
@@ -339,16 +338,12 @@ final class SubmissionBuilder {
         return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts, leads);
     }
 
-    private @Nullable Flaw linkFlaw() {
-        return level >= Levels.SECOND ? normaliser.strictLinkFlaw() : normaliser.linkFlaw();
-    }
-
     private void note(@Nullable Flaw flaw, JsonScanner json) {
         if (flaw != null) {
             ignore(json, flaw);
             return;
         }
-        Flaw linkFlaw = linkFlaw();
+        Flaw linkFlaw = normaliser.strictLinkFlaw();
         if (linkFlaw == null) {
             identifiers.add(normaliser.packed(), 0);
         } else {

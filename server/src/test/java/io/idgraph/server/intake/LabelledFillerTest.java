@@ -3,7 +3,6 @@ package io.idgraph.server.intake;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.control.api.Levels;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Spelling;
 import java.util.List;
@@ -25,10 +24,9 @@ class LabelledFillerTest {
                 "{SHA}2jmj7l5rSw0yVb/vlWAYkK/YBwk=",
                 "sha256-47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU="
             })
-    void isLeftOutOfLinksFromTheSecondLevelOn(String value) {
-        assertThat(flaws("link", value, Levels.SECOND)).containsExactly(Flaw.PLACEHOLDER);
-        assertThat(flaws("link", value, Levels.FIRST)).isEmpty();
-        assertThat(flaws("block", value, Levels.SECOND)).isEmpty();
+    void isLeftOutOfLinks(String value) {
+        assertThat(flaws("link", value)).containsExactly(Flaw.PLACEHOLDER);
+        assertThat(flaws("block", value)).isEmpty();
         assertThat(flawsOf(
                         parser("{'anonymousId':'c1','userId':'" + value + "'}").segmentEvents()))
                 .containsExactly(Flaw.PLACEHOLDER);
@@ -43,12 +41,12 @@ class LabelledFillerTest {
                 "hash_0"
             })
     void butNoValueThatMayBeSomebodys(String value) {
-        assertThat(flaws("link", value, Levels.SECOND)).isEmpty();
+        assertThat(flaws("link", value)).isEmpty();
     }
 
-    private static List<Flaw> flaws(String op, String value, int level) {
+    private static List<Flaw> flaws(String op, String value) {
         String event = "{'op':'%s','id':'e','ts':%d,'identifiers':['cookie:c1','login:%s']}".formatted(op, NOW, value);
-        return flawsOf(parser(event).atLevel(level).nativeEvents(false));
+        return flawsOf(parser(event).nativeEvents(false));
     }
 
     private static EventParser parser(String event) {

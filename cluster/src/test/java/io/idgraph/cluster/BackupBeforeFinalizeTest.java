@@ -25,10 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cold backup from before an upgrade was finalized is restored beside an archive from after that. */
-class FirstLevelBackupTest {
+class BackupBeforeFinalizeTest {
     private static final Quota QUOTA = new Quota(5_000, Quota.UNLIMITED, Quota.UNLIMITED);
 
-    private final AtomicReference<Levels> release = new AtomicReference<>(new Levels(Levels.FIRST, Levels.FIRST));
+    private final AtomicReference<Levels> release = new AtomicReference<>(new Levels(Levels.SECOND, Levels.SECOND));
     private final TestCluster cluster =
             new TestCluster(1, TestCluster.TINY, _ -> 4L << 30, 3, _ -> 1, _ -> release.get());
     private final RestoreFixture archive = new RestoreFixture(cluster);
@@ -74,7 +74,7 @@ class FirstLevelBackupTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itsTenantsCanServeAtTheFirstLevelSoThatTheOlderReleaseCanReturn(boolean isSnapshotTaken) {
+    void itsTenantsCanServeAtTheOlderLevelSoThatTheOlderReleaseCanReturn(boolean isSnapshotTaken) {
         goBack(isSnapshotTaken);
 
         assertThatThrownBy(() -> cluster.recover(shop, RecoveryRequest.EXACT)).hasMessageContaining("finalize");
@@ -86,7 +86,7 @@ class FirstLevelBackupTest {
     }
 
     @Test
-    void anArchiveThatBeganLaterIsSetOnlyOnceACensusCanReadIt() {
+    void anArchiveThatBeganLaterIsReadByACensus() {
         disks.write(shop, "login:ada");
         cluster.world.runFor(10_000);
         List<Drive.Image> backup = disks.backUp();
@@ -97,9 +97,9 @@ class FirstLevelBackupTest {
         disks.restore(backup);
         disks.awaitCensus();
 
-        assertThatThrownBy(disks::setArchive).hasMessageContaining("finalize");
-        finalizeUpgrade();
         disks.setArchive();
+        cluster.world.runFor(10_000);
+        finalizeUpgrade();
         cluster.world.runFor(10_000);
         cluster.recover(shop, RecoveryRequest.WITH_LOSS);
 
@@ -128,7 +128,7 @@ class FirstLevelBackupTest {
     @ValueSource(booleans = {false, true})
     void suchARestoreNeedsConsentAndHasTheLaterErasures(boolean isSnapshotTaken) {
         goBack(isSnapshotTaken);
-        RestoreFixture other = elsewhereAtFirstLevel();
+        RestoreFixture other = elsewhereAtOlderLevel();
         RestoreRequest request = RestoreFixture.one("shop", null, 0);
 
         assertThat(other.failureOf(request)).contains("finalize", isSnapshotTaken ? "level" : "erasures");
@@ -144,7 +144,7 @@ class FirstLevelBackupTest {
     @ExpectedToFail(value = "only the later rules know whom an erasure took", withExceptions = AssertionError.class)
     void evenThoseThatOnlyTheLogHas() {
         goBack(false);
-        RestoreFixture other = elsewhereAtFirstLevel();
+        RestoreFixture other = elsewhereAtOlderLevel();
         ArchiveScenes.objects(other, "/removals/").forEach(other.store()::lose);
 
         TenantEntry restored = other.restore(ArchiveScenes.withYes(RestoreFixture.one("shop", null, 0)));
@@ -153,20 +153,18 @@ class FirstLevelBackupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the first level's reply has no place for them", withExceptions = AssertionError.class)
     void andItsAcceptedLossesAreReported() {
         var result = new RestoreProgress.Result(
                 "shop", RestoreProgress.Status.RESTORED, 1, 0, false, null, List.of(Editions.REST_IS_LATER));
         var progress = new RestoreProgress(true, 1, null, List.of(result));
 
-        assertThat(RestoreProgress.read(
-                        progress.writeTo(new ByteWriter(), Levels.FIRST).reader()))
+        assertThat(RestoreProgress.read(progress.writeTo(new ByteWriter()).reader()))
                 .isEqualTo(progress);
     }
 
-    private RestoreFixture elsewhereAtFirstLevel() {
+    private RestoreFixture elsewhereAtOlderLevel() {
         return archive.elsewhere(new TestCluster(
-                2, TestCluster.TINY, _ -> 4L << 30, 3, _ -> 1, _ -> new Levels(Levels.FIRST, Levels.FIRST)));
+                2, TestCluster.TINY, _ -> 4L << 30, 3, _ -> 1, _ -> new Levels(Levels.SECOND, Levels.SECOND)));
     }
 
     private void upgrade() {

@@ -18,16 +18,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Tenants follow the cluster's level from the fourth edition of the rules to the fifth. */
-class FifthEditionTest {
+/** Tenants follow the cluster's level from the last release's edition of the rules to the current one. */
+class EditionUpgradeTest {
     private static final int LINKS = 600;
 
-    private Levels release = new Levels(Levels.FIRST, Levels.FIRST);
+    private Levels release = new Levels(Levels.SECOND, Levels.SECOND);
     private TestCluster cluster;
     private RestoreFixture fixture;
 
     @Test
-    void aNewClustersTenantsBeginUnderIt() {
+    void aNewClustersTenantsBeginUnderTheCurrentEdition() {
         release = Levels.OF_THIS_RELEASE;
         found(1);
         TenantEntry tenant = cluster.put("t", 1);
@@ -38,7 +38,7 @@ class FifthEditionTest {
     }
 
     @Test
-    void atTheFirstLevelTenantsAreMadeSpreadAndRestoredUnderTheFourth() {
+    void beforeTheFinalizeTenantsAreMadeSpreadAndRestoredUnderTheLastEdition() {
         found(1);
         TenantEntry tenant = fixture.tenant("t", 3);
         fixture.archive();
@@ -47,7 +47,7 @@ class FifthEditionTest {
 
         TenantEntry copy = fixture.restore(RestoreFixture.one("t", "copy", 2));
 
-        assertThat(List.of(editionOf(tenant), editionOf(copy))).containsOnly(Edition.FOURTH);
+        assertThat(List.of(editionOf(tenant), editionOf(copy))).containsOnly(Edition.FIFTH);
         assertThat(fixture.describe(tenant).shards()).hasSize(3);
         assertThat(fixture.describe(copy).shards()).hasSize(2);
         assertThat(fixture.export(copy)).isEqualTo(fixture.export(tenant));
@@ -73,7 +73,7 @@ class FifthEditionTest {
     }
 
     @Test
-    void aClusterAtTheFirstLevelRestoresNoTenantOfTheFifth() {
+    void aClusterThatIsNotFinalizedRestoresNoTenantOfTheCurrentEdition() {
         var later = new RestoreFixture();
         later.tenant("t", 1);
         later.archive();
@@ -93,7 +93,7 @@ class FifthEditionTest {
         cluster.nodeMachines().forEach(machine -> machine.kill());
         cluster.startStopped();
         cluster.world.runFor(5_000);
-        assertThat(editionOf(busy)).isEqualTo(Edition.FOURTH);
+        assertThat(editionOf(busy)).isEqualTo(Edition.FIFTH);
 
         List<CompletableFuture<?>> calls = new ArrayList<>();
         for (int i = 0; i < LINKS; i++) {
