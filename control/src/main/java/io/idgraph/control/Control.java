@@ -27,6 +27,7 @@ import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
 import io.idgraph.control.node.Gathering;
 import io.idgraph.control.node.Heartbeats;
+import io.idgraph.control.node.LeaderlessWatch;
 import io.idgraph.control.node.LoadMeter;
 import io.idgraph.control.node.LocalAdministration;
 import io.idgraph.control.node.LocalDirectory;
@@ -198,6 +199,7 @@ public final class Control {
         var lostShards = new LostShardWatch(link, copy, replicas, heartbeats);
         lostShards.start(loop);
         reportStalls.accept(lostShards::problems);
+        reportStalls.accept(new LeaderlessWatch(loop, copy, replicas, heartbeats)::problems);
         var local = new LocalReplicas(self, seeds, copy, replicas, loads);
         heartbeats.start(local, readiness::isSteady);
         groupCalls.giveUpWhile(peers::isCutOff);

@@ -32,6 +32,9 @@ public interface Replicas {
     /** The groups that wait for an operator, and whose best log is here. */
     List<Stall> stalls();
 
+    /** The groups with a log here from whose leader, if any, this node has heard nothing for about two seconds. */
+    List<Integer> leaderless();
+
     /**
      * Takes an operator's word that this disk has not gone back. Replicas that wait only for want of proof count again
      * at once, and nothing leaps. Those that are known to be old or lost still wait.

@@ -34,6 +34,8 @@ import java.util.stream.Stream;
  * that some node leads or reopens needs nothing, whatever a leftover replica of it believes.
  */
 public final class StallSurvey {
+    static final String STALLED_SHARD = "stalled_shard";
+
     /** An order that lay longer than this in a paused node's socket has been given up, and must not act. */
     private static final long ORDER_LASTS_MILLIS = 2_500;
 
@@ -85,7 +87,7 @@ public final class StallSurvey {
 
     static Problem problemOf(Stall stall) {
         return new Problem(
-                "stalled_shard",
+                STALLED_SHARD,
                 (stall.group() == ShardEntry.CONTROL_GROUP ? "The control group" : "Shard " + stall.group())
                         + " serves nothing: "
                         + stall.explanation());

@@ -1,5 +1,6 @@
 package io.idgraph.replication.checkpoint;
 
+import io.idgraph.replication.log.Confirmations;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -111,7 +112,8 @@ final class CheckpointServer {
 
     private void open(String node, long minIndex, @Nullable CheckpointWriter newest) {
         // A checkpoint from before the last change of members could make its receiver believe it is the only voter.
-        StoredEntry change = store.log().lastMemberChange(store.commitIndex());
+        // A change that cannot be applied yet does not count: its confirmation may need the receiver's vote.
+        StoredEntry change = store.log().lastMemberChange(Confirmations.decidedIndex(store));
         long needed =
                 Math.max(Math.max(minIndex, 1), Math.max(store.log().baseIndex(), change == null ? 0 : change.index()));
         if (store.checkpointIndex() >= needed) {

@@ -2,6 +2,7 @@ package io.idgraph.replication.checkpoint;
 
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.log.Confirmations;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.CommitPoint;
@@ -234,7 +235,7 @@ public final class Checkpoints {
 
     /** A learner fetches a checkpoint from no earlier than this, and any voter may lead by the time that it has it. */
     private long learnerAddedIndex() {
-        StoredEntry change = store.log().lastMemberChange(store.commitIndex());
+        StoredEntry change = store.log().lastMemberChange(Confirmations.decidedIndex(store));
         return change == null || store.members().learners().isEmpty() ? Long.MAX_VALUE : change.index() - 1;
     }
 

@@ -2,6 +2,7 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.checkpoint.CheckpointLoad;
+import io.idgraph.replication.log.Confirmations;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;

@@ -3,6 +3,7 @@ package io.idgraph.replication.replica;
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.checkpoint.Checkpoints;
+import io.idgraph.replication.log.Confirmations;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Entry;

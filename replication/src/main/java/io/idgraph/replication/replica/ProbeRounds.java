@@ -2,6 +2,7 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.log.Confirmations;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message.Probe;

@@ -144,6 +144,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public List<Integer> leaderless() {
+        return copies().stream().filter(id -> replica(id).isLonely()).toList();
+    }
+
+    @Override
     public void vouch() {
         all().forEach(Replica::vouch);
     }

@@ -1,6 +1,7 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.Group;
+import io.idgraph.replication.log.Confirmations;
 import io.idgraph.replication.log.GroupLog;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -13,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Entries that are not known to be committed fit in no checkpoint, and a replica whose checkpoint is damaged can write no
+ * Entries that are not known to be decided fit in no checkpoint, and a replica whose checkpoint is damaged can write no
  * other. While their group is stalled they would keep the whole shared log from being deleted, so they are written again
  * at its end.
  */
@@ -70,7 +71,7 @@ final class StalledTail {
         long previous = keptAfterIndex();
         boolean awaitsSource =
                 owner.applied().isStranded() && !owner.checkpoints().isReceiving();
-        if ((previous < store.commitIndex() && !awaitsSource)
+        if ((previous < Confirmations.decidedIndex(store) && !awaitsSource)
                 || !context.store().canWrite()) {
             return false;
         }

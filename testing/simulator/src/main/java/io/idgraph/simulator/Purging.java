@@ -83,7 +83,7 @@ final class Purging {
         }
         patience.eventually(() -> isStopped ? null : "no erasure is answered: " + cluster.ailment());
         // Nothing is purged while clocks disagree, or before the date that clocks which were ahead have given it.
-        machines().forEach(machine -> machine.jumpWallClock(latestWallMillis - machine.wallMillis()));
+        allMachines().forEach(machine -> machine.jumpWallClock(latestWallMillis - machine.wallMillis()));
         cluster.destroyed().forEach(this::decommission);
         follow("the disks", TenantInfo::purgedTo, search -> search.on(machines()));
         // A disk that has gone back, or that was away without replicas, follows in its own time.
@@ -98,7 +98,7 @@ final class Purging {
                     .ifPresent(setting -> deleteFoldersBut(setting.cluster()));
             if (hasUnfinishedSnapshot()) {
                 observer.count("a purge that waited a day for an unfinished snapshot", 1);
-                machines()
+                allMachines()
                         .forEach(machine ->
                                 machine.jumpWallClock(Duration.ofHours(25).toMillis()));
                 // The folders are listed again only once an hour, or by a new leader.
@@ -232,6 +232,11 @@ final class Purging {
                 .forEach(node -> latestWallMillis =
                         Math.max(latestWallMillis, node.machine().wallMillis()));
         world.schedule(POLL_MILLIS, this::watchClocks);
+    }
+
+    /** A node that is leaving still has a say in the cluster's time. */
+    private List<Machine> allMachines() {
+        return cluster.nodes().stream().map(SimulatedNode::machine).toList();
     }
 
     private List<Machine> machines() {

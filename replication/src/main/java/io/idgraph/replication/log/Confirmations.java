@@ -1,8 +1,5 @@
-package io.idgraph.replication.replica;
+package io.idgraph.replication.log;
 
-import io.idgraph.replication.log.GroupLog;
-import io.idgraph.replication.log.GroupStore;
-import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Entry;
 
 /**
@@ -10,21 +7,21 @@ import io.idgraph.replication.model.Entry;
  * doubt comes first, it is void. Nobody has been told of it then, and a history that the disks have lost may have had
  * another entry in its place. See journal/bugs/position-given-twice.md.
  */
-final class Confirmations {
+public final class Confirmations {
     private Confirmations() {}
 
-    /** How far the committed entries can be applied. */
-    static long decidedIndex(GroupStore store) {
+    /** How far the committed entries can be applied, and so how far a checkpoint can reach without a leader. */
+    public static long decidedIndex(GroupStore store) {
         return decidedBy(store.log(), store.commitIndex());
     }
 
     /** Whether a committed entry lacks a confirmation, and none is on its way. */
-    static boolean isDue(GroupStore store) {
+    public static boolean isDue(GroupStore store) {
         return decidedBy(store.log(), store.log().lastIndex()) < store.commitIndex();
     }
 
     /** An entry that nothing decides is applied only by a reopening, whose lost disks may have had its confirmation. */
-    static boolean isVoid(GroupLog log, long provisional) {
+    public static boolean isVoid(GroupLog log, long provisional) {
         for (long index = provisional + 1; index <= log.lastIndex(); index++) {
             StoredEntry entry = log.get(index);
             if (entry.isDoubt() || entry.confirmedIndex() >= provisional) {
