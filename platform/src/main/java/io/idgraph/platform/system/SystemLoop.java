@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private final Runnable turn = this::takeTurn;
     private final Runnable queueTurn = this::queueTurn;
     private final RandomGenerator random = new SecureRandom();
+    private final LongSupplier clock;
     private final long startNanos;
     private volatile boolean stopped;
     private long roundNanos;
@@ -64,10 +66,16 @@ public final class SystemLoop implements Loop, AutoCloseable {
 
     /** @param onFailure told of the first task that throws, after which no task runs */
     public SystemLoop(Consumer<Throwable> onFailure) {
-        this(onFailure, BootClock.nanos());
+        this(onFailure, BootClock::nanos);
     }
 
-    private SystemLoop(Consumer<Throwable> onFailure, long startNanos) {
+    /** @param clock in nanoseconds. It must go on while the machine is suspended */
+    public SystemLoop(Consumer<Throwable> onFailure, LongSupplier clock) {
+        this(onFailure, clock, clock.getAsLong());
+    }
+
+    private SystemLoop(Consumer<Throwable> onFailure, LongSupplier clock, long startNanos) {
+        this.clock = clock;
         this.startNanos = startNanos;
         this.onFailure = onFailure;
         this.eventLoop = (SingleThreadEventLoop)
@@ -77,7 +85,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
 
     /** Another loop of the same node. Its clock reads the same as this one's. */
     public SystemLoop sibling() {
-        return new SystemLoop(onFailure, startNanos);
+        return new SystemLoop(onFailure, clock, startNanos);
     }
 
     /** For other sockets that should share this thread. */
@@ -115,7 +123,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
 
     @Override
     public long nanoTime() {
-        return BootClock.nanos() - startNanos;
+        return clock.getAsLong() - startNanos;
     }
 
     @Override

@@ -26,6 +26,11 @@ final class ConnectionLoop {
         return index;
     }
 
+    /** Any thread. */
+    long nanoTime() {
+        return threads.clock.nanoTime();
+    }
+
     Standstills standstills() {
         return threads.standstills;
     }

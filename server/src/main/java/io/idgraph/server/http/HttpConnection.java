@@ -259,7 +259,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             if (state == State.DISCARDING) {
                 close();
             } else {
-                (state == State.IDLE ? open(RequestHead.STAND_IN, System.nanoTime()) : current()).keepAlive = false;
+                (state == State.IDLE ? open(RequestHead.STAND_IN, loop.nanoTime()) : current()).keepAlive = false;
                 answer(unreadable.toResponse());
             }
             return true;
@@ -339,7 +339,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             open.awaitsContinue = false;
             writer.sendContinue();
         }
-        open.openedNanos = advancing ? open.startNanos : System.nanoTime();
+        open.openedNanos = advancing ? open.startNanos : loop.nanoTime();
         state = State.RECEIVING;
         open.setWaitingForClient(true);
         deadline.awaitBody(worker.millis());
@@ -396,7 +396,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void serveInTurn(Exchange open) {
         open.setWaitingForClient(false);
         becomeBusy();
-        long now = open.request.body().length() == 0 ? open.openedNanos : System.nanoTime();
+        long now = open.request.body().length() == 0 ? open.openedNanos : loop.nanoTime();
         open.request.bodyTook(now - open.openedNanos);
         FairQueue queue = worker.queue();
         if (queue.mayServeAt(now)) {
@@ -405,7 +405,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             return;
         }
         queue.add(open.line(), () -> {
-            if (System.nanoTime() - now < QUEUED_NANOS_MAX) {
+            if (loop.nanoTime() - now < QUEUED_NANOS_MAX) {
                 serve(open);
             } else {
                 answer(HttpError.overloaded("this tenant is sending more than its share; nothing was saved")
@@ -444,7 +444,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         open.setWaitingForClient(false);
         becomeBusy();
         open.request.letGoOfBody();
-        application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
+        application.answered(open.request, response.status().code(), loop.nanoTime() - open.startNanos);
         int status = response.status().code();
         long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request) : 0;
         if (delay > 0) {

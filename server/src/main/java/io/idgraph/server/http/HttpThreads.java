@@ -43,10 +43,11 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup acceptor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("accept"), Transport.BEST.ioHandlers());
 
-    final Standstills standstills = new Standstills(() -> NANOSECONDS.toMillis(System.nanoTime()));
+    /** Requests are timed by the loops' clock, since {@link System#nanoTime} stops while the machine is suspended. */
+    final SystemLoop clock;
 
-    private final Future<?> pulse =
-            acceptor.scheduleWithFixedDelay(standstills::pulse, 0, Standstills.PULSE_MILLIS, MILLISECONDS);
+    final Standstills standstills;
+    private final Future<?> pulse;
     private final EventLoopGroup group;
     private final List<EventLoopGroup> lookupThreads = new ArrayList<>();
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
@@ -75,6 +76,9 @@ final class HttpThreads implements AutoCloseable {
     }
 
     HttpThreads(List<SystemLoop> loops, HttpLimits limits) {
+        clock = loops.getFirst();
+        standstills = new Standstills(clock::millis);
+        pulse = acceptor.scheduleWithFixedDelay(standstills::pulse, 0, Standstills.PULSE_MILLIS, MILLISECONDS);
         int count = Math.clamp(
                 Runtime.getRuntime().availableProcessors() / 2, 1, Math.max(THREADS_FOR_ONE_LOOP, loops.size()));
         group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());

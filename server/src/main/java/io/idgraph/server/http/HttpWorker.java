@@ -48,7 +48,7 @@ final class HttpWorker {
                         thread, pace == null ? loop : loop::executeFirst, thread.equals(loop.eventLoop())))
                 .toList();
         // Netty polls the sockets before it next looks at its timers.
-        queue = new FairQueue(System::nanoTime, task -> thread.schedule(task, 0, MILLISECONDS));
+        queue = new FairQueue(loops.getFirst()::nanoTime, task -> thread.schedule(task, 0, MILLISECONDS));
         long period = limits.stallMillis() / SWEEPS_PER_STALL;
         thread.scheduleWithFixedDelay(() -> sweep(period), period, period, MILLISECONDS);
     }

@@ -2,6 +2,7 @@ package io.idgraph.server.http;
 
 import io.idgraph.rpc.TimeLimit;
 import io.netty.channel.Channel;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
@@ -118,7 +119,8 @@ public final class Request {
         if (result.isDone()) {
             return result;
         }
-        long nanosLeft = TimeUnit.MILLISECONDS.toNanos(millis) - (System.nanoTime() - waitingSinceNanos);
+        long nanosLeft =
+                TimeUnit.MILLISECONDS.toNanos(millis) - (connection.loop().nanoTime() - waitingSinceNanos);
         Future<?> timer = channel.eventLoop()
                 .schedule(
                         () -> result.completeExceptionally(
@@ -131,7 +133,7 @@ public final class Request {
 
     /** Ends when {@link #within} would. */
     public TimeLimit limit(long millis) {
-        return new RequestLimit(waitingSinceNanos, millis, endsWithClient ? connection : null);
+        return new RequestLimit(connection, waitingSinceNanos, millis, endsWithClient);
     }
 
     /**
@@ -140,7 +142,13 @@ public final class Request {
      */
     public CompletableFuture<Boolean> endWithClient() {
         endsWithClient = true;
-        return sleep(1).thenApply(_ -> !connection.hasClientLeft());
+        var isAwaited = new CompletableFuture<Boolean>();
+        var thread = (SingleThreadEventLoop) channel.eventLoop();
+        // Netty polls the sockets before it runs a task that was queued after its others were done. A timer may come
+        // first.
+        thread.executeAfterEventLoopIteration(
+                () -> thread.execute(() -> isAwaited.complete(!connection.hasClientLeft())));
+        return isAwaited;
     }
 
     /** For a request that is known to have been on its way for longer than this node has seen. */
@@ -157,7 +165,7 @@ public final class Request {
 
     /** The request's age, as {@link #within} counts it. */
     public long ageMillis() {
-        return (System.nanoTime() - waitingSinceNanos) / 1_000_000;
+        return (connection.loop().nanoTime() - waitingSinceNanos) / 1_000_000;
     }
 
     /** Completes on this request's thread. */

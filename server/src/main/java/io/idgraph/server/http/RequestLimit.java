@@ -1,19 +1,18 @@
 package io.idgraph.server.http;
 
 import io.idgraph.rpc.TimeLimit;
-import org.jspecify.annotations.Nullable;
 
-/** @param endsWith null if the request goes on without its client */
-record RequestLimit(long sinceNanos, long millis, @Nullable HttpConnection endsWith) implements TimeLimit {
+record RequestLimit(HttpConnection connection, long sinceNanos, long millis, boolean endsWithClient)
+        implements TimeLimit {
     @Override
     public long millisLeft() {
-        return endsWith != null && endsWith.hasClientLeft()
+        return endsWithClient && connection.hasClientLeft()
                 ? -1
-                : millis + Math.floorDiv(sinceNanos - System.nanoTime(), 1_000_000);
+                : millis + Math.floorDiv(sinceNanos - connection.loop().nanoTime(), 1_000_000);
     }
 
     @Override
     public long ageMillis() {
-        return (System.nanoTime() - sinceNanos) / 1_000_000;
+        return (connection.loop().nanoTime() - sinceNanos) / 1_000_000;
     }
 }

@@ -90,7 +90,7 @@ final class StraightPath extends PollPace.Connection {
             return null;
         }
         while (held != null || input.isReadable()) {
-            long start = System.nanoTime();
+            long start = connection.loop().nanoTime();
             if (!hold(input, start)) {
                 break;
             }
@@ -145,7 +145,7 @@ final class StraightPath extends PollPace.Connection {
     }
 
     private boolean answerRun(Shortcut first, ByteBuf input, HttpWorker worker) {
-        long waitedNanos = laterAnswer == null ? 0 : System.nanoTime() - headReadNanos;
+        long waitedNanos = laterAnswer == null ? 0 : connection.loop().nanoTime() - headReadNanos;
         ByteWriter answers = worker.scratch();
         for (Shortcut next = first; next != null; ) {
             long end = answer(next, input, worker, answers);
@@ -193,7 +193,7 @@ final class StraightPath extends PollPace.Connection {
         Request request = shortcut.request();
         int length = (int) request.declaredLength();
         Response response = laterAnswer == null ? begin(shortcut, input, worker) : null;
-        long end = System.nanoTime();
+        long end = connection.loop().nanoTime();
         if (laterAnswer != null) {
             if (!laterAnswer.isDone()) {
                 return end;

@@ -1,10 +1,14 @@
 package io.idgraph.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.TestCluster;
 import io.idgraph.server.http.RawClient;
 import java.io.IOException;
@@ -46,6 +50,32 @@ class GivenUpCallsTest {
             goesOn.complete(null);
 
             assertThat(client.read().status()).isEqualTo(status);
+        }
+    }
+
+    @Test
+    void theTimeOfASuspendCountsAgainstACallThatIsUnderWay() throws IOException {
+        try (var node = new StandInNode()) {
+            var millisLeft = new CompletableFuture<Long>();
+            node.answer("setQuota", arguments -> {
+                node.suspendedNanos.set(SECONDS.toNanos(8));
+                millisLeft.complete(((TimeLimit) arguments[2]).millisLeft());
+                return ServiceException.failed(Failure.UNAVAILABLE, "too late");
+            });
+            node.client("key").send("PUT", "/v1/tenants/t/quota", "{\"identifiers\":1}");
+            assertThat(millisLeft.join()).isNegative();
+        }
+    }
+
+    @Test
+    void andAgainstOneThatMayHaveLainInTheSocket() throws IOException {
+        try (var node = new StandInNode();
+                RawClient client = node.connect()) {
+            node.returns.put("setQuota", completedFuture(Quota.NONE));
+            String change = StandInNode.request("PUT", "/v1/tenants/t/quota", "key", "{\"identifiers\":1}");
+            client.send(change).read();
+            node.suspendedNanos.set(SECONDS.toNanos(8));
+            assertThat(client.send(change).read().status()).isEqualTo(503);
         }
     }
 

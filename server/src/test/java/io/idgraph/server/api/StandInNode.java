@@ -13,6 +13,7 @@ import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.http.HttpLimits;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -58,7 +60,10 @@ final class StandInNode implements AutoCloseable {
 
     final AdminKeys adminKeys = new AdminKeys(List.of("key"));
     final Healthy health = new Healthy();
-    final SystemLoop loop = new SystemLoop();
+    /** What the node's clock has counted and {@link System#nanoTime} has not. */
+    final AtomicLong suspendedNanos = new AtomicLong();
+
+    final SystemLoop loop = new SystemLoop(InternalErrors::report, () -> System.nanoTime() + suspendedNanos.get());
     final HttpListener listener;
     final Api api;
     private final InetSocketAddress address;

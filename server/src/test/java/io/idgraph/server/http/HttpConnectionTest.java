@@ -2,6 +2,7 @@ package io.idgraph.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Feeds a connection by hand, for orders of events that a client brings about only by chance. */
@@ -29,6 +31,7 @@ class HttpConnectionTest implements Application {
     private final AtomicLong nanos = new AtomicLong();
     private final MemoryBudget budget = new MemoryBudget(LIMITS.inFlightBytes(), LIMITS.requests(), nanos::get);
     private boolean isKeyless;
+    private Consumer<Request> onHead = _ -> {};
 
     @Test
     void aHangUpWhileChangingThreadsFreesTheUnreadBody() throws IOException {
@@ -77,8 +80,32 @@ class HttpConnectionTest implements Application {
         }
     }
 
+    @Test
+    void aHangUpIsSeenHoweverLongThePassThatReadItsRequestTakes() throws IOException {
+        try (var peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var loop = new SystemLoop();
+                var threads = new HttpThreads(List.of(loop), LIMITS)) {
+            var isAsked = new CompletableFuture<CompletableFuture<Boolean>>();
+            var passEnds = new CompletableFuture<Boolean>();
+            onHead = request -> {
+                isAsked.complete(request.endWithClient());
+                passEnds.join();
+            };
+            connect(peer, threads);
+            try (Socket client = peer.accept()) {
+                client.getOutputStream()
+                        .write(RawClient.head("/", "Content-Length: 10").getBytes(US_ASCII));
+                CompletableFuture<Boolean> isAwaited = isAsked.join();
+                client.shutdownOutput();
+                passEnds.completeOnTimeout(true, 50, MILLISECONDS);
+                assertThat(isAwaited.join()).isFalse();
+            }
+        }
+    }
+
     @Override
     public CompletableFuture<Admission> admit(Request request) {
+        onHead.accept(request);
         return completedFuture(new Admission(
                 isKeyless ? KEYLESS : "",
                 isKeyless ? Rank.KEYLESS : Rank.OPERATOR,
