@@ -3,6 +3,7 @@ package io.idgraph.server.store;
 import io.idgraph.platform.ObjectStore;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
+import io.idgraph.server.store.S3Clients.Options;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -14,8 +15,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -28,17 +32,18 @@ final class S3Store implements BlockingStore {
     private static final int INSUFFICIENT_STORAGE = 507;
     private static final Set<String> FULL_CODES = Set.of("QuotaExceeded", "XMinioAdminBucketQuotaExceeded");
 
-    private static final Duration SILENCE_MAX = Duration.ofSeconds(15);
+    private static final Options USUAL = new Options(Duration.ofSeconds(15), false);
 
     /** The wait for an answer begins while megabytes of such an upload may lie in the network's buffers. */
     private static final int LARGE_BYTES = 128 << 10;
 
-    private static final Duration SILENCE_MAX_AFTER_LARGE = Duration.ofMinutes(2);
+    private static final Options ASKING = new Options(Duration.ofMinutes(2), true);
+    private static final Options INSISTING = new Options(ASKING.silenceMax(), false);
 
     private final String bucket;
     private final String prefix;
     private final S3Clients maker;
-    private final Map<Duration, S3Client> clients = new HashMap<>();
+    private final Map<Options, S3Client> clients = new HashMap<>();
 
     /** The prefix is empty or ends in a slash. */
     S3Store(S3Clients maker, String bucket, String prefix) {
@@ -49,11 +54,12 @@ final class S3Store implements BlockingStore {
 
     @Override
     public boolean create(String name, byte[] bytes, Runnable onProgress) throws StoreException {
-        var body = RequestBody.fromContentProvider(
-                () -> watched(new ByteArrayInputStream(bytes), onProgress), bytes.length, "application/octet-stream");
         try {
-            client(bytes.length < LARGE_BYTES ? SILENCE_MAX : SILENCE_MAX_AFTER_LARGE)
-                    .putObject(put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"), body);
+            upload(
+                    bytes,
+                    onProgress,
+                    (client, body) -> client.putObject(
+                            put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"), body));
             return true;
         } catch (SdkException | UncheckedIOException e) {
             if (e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED) {
@@ -65,8 +71,7 @@ final class S3Store implements BlockingStore {
 
     @Override
     public byte[] get(String name, Runnable onProgress) throws StoreException {
-        try (var object =
-                client(SILENCE_MAX).getObject(get -> get.bucket(bucket).key(prefix + name))) {
+        try (var object = client(USUAL).getObject(get -> get.bucket(bucket).key(prefix + name))) {
             byte[] bytes = watched(object, onProgress).readNBytes(ObjectStore.OBJECT_BYTES_MAX);
             // A connection that breaks must not pass for damage.
             Long length = object.response().contentLength();
@@ -86,7 +91,7 @@ final class S3Store implements BlockingStore {
         String within = prefix + folder;
         List<String> keys = new ArrayList<>();
         try {
-            for (var page : client(SILENCE_MAX)
+            for (var page : client(USUAL)
                     .listObjectsV2Paginator(
                             list -> list.bucket(bucket).prefix(within).delimiter("/"))) {
                 page.contents().forEach(object -> keys.add(object.key()));
@@ -104,25 +109,48 @@ final class S3Store implements BlockingStore {
     @Override
     public void delete(String name) throws StoreException {
         try {
-            client(SILENCE_MAX).deleteObject(delete -> delete.bucket(bucket).key(prefix + name));
+            client(USUAL).deleteObject(delete -> delete.bucket(bucket).key(prefix + name));
         } catch (SdkException | UncheckedIOException e) {
             throw explain(e);
         }
     }
 
+    /**
+     * The JDK drops the body of a refusal that comes instead of {@code 100 Continue}, and with it the code. The upload is
+     * then sent without asking first. It must not begin so, since a service that hangs up on it gives not even a status.
+     */
+    private <T> T upload(byte[] bytes, Runnable onProgress, BiFunction<S3Client, RequestBody, T> call)
+            throws StoreException {
+        var body = RequestBody.fromContentProvider(
+                () -> watched(new ByteArrayInputStream(bytes), onProgress), bytes.length, "application/octet-stream");
+        boolean isLarge = bytes.length >= LARGE_BYTES;
+        try {
+            return call.apply(client(isLarge ? ASKING : USUAL), body);
+        } catch (S3Exception refusal) {
+            if (!isLarge || !codeOf(refusal).isEmpty() || refusal.statusCode() == PRECONDITION_FAILED) {
+                throw refusal;
+            }
+            try {
+                return call.apply(client(INSISTING), body);
+            } catch (SdkClientException | UncheckedIOException _) {
+                throw refusal;
+            }
+        }
+    }
+
     /** Made at the first call, since that reads files and loads a thousand classes. */
-    private synchronized S3Client client(Duration silenceMax) throws StoreException {
-        S3Client client = clients.get(silenceMax);
+    private synchronized S3Client client(Options options) throws StoreException {
+        S3Client client = clients.get(options);
         if (client == null) {
             try {
-                client = maker.connect(silenceMax);
+                client = maker.connect(options);
             } catch (IOException | GeneralSecurityException e) {
                 throw new StoreException(Kind.UNREACHABLE, "check AWS_CA_BUNDLE on the node: " + firstClauseOf(e));
             } catch (RuntimeException e) {
                 throw new StoreException(
                         Kind.UNREACHABLE, "check AWS_REGION and AWS_ENDPOINT_URL on the node: " + firstClauseOf(e));
             }
-            clients.put(silenceMax, client);
+            clients.put(options, client);
         }
         return client;
     }
@@ -140,11 +168,7 @@ final class S3Store implements BlockingStore {
     /** A service's own message is left out: it may name the access key, and differs with each request. */
     private static StoreException explain(Exception e) {
         if (e instanceof S3Exception refusal) {
-            String code = Objects.requireNonNullElse(
-                    refusal.awsErrorDetails() == null
-                            ? null
-                            : refusal.awsErrorDetails().errorCode(),
-                    "");
+            String code = codeOf(refusal);
             if (code.equals("InvalidObjectState")) {
                 return new StoreException(
                         Kind.COLD, "an object is in a cold storage class, and must be fetched back from there");
@@ -155,6 +179,12 @@ final class S3Store implements BlockingStore {
                     ("S3 answered " + refusal.statusCode() + " " + code).strip());
         }
         return new StoreException(Kind.UNREACHABLE, firstClauseOf(e));
+    }
+
+    private static String codeOf(S3Exception refusal) {
+        return Optional.ofNullable(refusal.awsErrorDetails())
+                .map(AwsErrorDetails::errorCode)
+                .orElse("");
     }
 
     /** The SDK goes on to describe each place where it looked. */

@@ -2,28 +2,47 @@ package io.idgraph.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.idgraph.platform.ObjectStore;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.system.SystemLoop;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 
 /** Against a local server that imitates single traits of S3. */
 class S3StoreTest {
@@ -32,6 +51,9 @@ class S3StoreTest {
     private final SystemLoop loop = new SystemLoop();
     private final Properties before = (Properties) System.getProperties().clone();
     private HttpServer server;
+
+    @TempDir
+    private Path directory;
 
     @BeforeEach
     void start() throws IOException {
@@ -43,6 +65,10 @@ class S3StoreTest {
                 "aws.endpointUrl", "http://127.0.0.1:" + server.getAddress().getPort());
         System.setProperty("aws.accessKeyId", "id");
         System.setProperty("aws.secretAccessKey", "secret");
+        System.setProperty("aws.disableEc2Metadata", "true");
+        System.setProperty("aws.configFile", directory.resolve("config").toString());
+        System.setProperty(
+                "aws.sharedCredentialsFile", directory.resolve("credentials").toString());
     }
 
     @AfterEach
@@ -65,6 +91,61 @@ class S3StoreTest {
         assertThat(signature.join()).contains("/" + System.getenv().getOrDefault("AWS_REGION", "eu-north-1") + "/s3/");
     }
 
+    /** The SDK's own clients ask this chain. None is made here, since one without a region would call AWS itself. */
+    @Test
+    void theDefaultRegionIsThatOfCredentialsToo() throws IOException {
+        store(Map.of()).create("quick", new byte[1], () -> {});
+
+        assertThat(new DefaultAwsRegionProviderChain().getRegion().id())
+                .isEqualTo(System.getenv().getOrDefault("AWS_REGION", "eu-north-1"));
+    }
+
+    @Test
+    @DisabledIfEnvironmentVariable(named = "AWS_ACCESS_KEY_ID", matches = ".+")
+    void aWebIdentityIsExchangedUnderTheBundleOfAuthorities() throws Exception {
+        Path bundle = directory.resolve("bundle.pem");
+        HttpsServer sts = privateServer(bundle);
+        sts.createContext("/", exchange -> answer(exchange, 200, """
+                <AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
+                <AccessKeyId>lent</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
+                <SessionToken>token</SessionToken><Expiration>2999-01-01T00:00:00Z</Expiration>
+                </Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>"""));
+        System.clearProperty("aws.accessKeyId");
+        System.setProperty("aws.region", "eu-north-1");
+        System.setProperty(
+                "aws.endpointUrlSts", "https://127.0.0.1:" + sts.getAddress().getPort());
+        System.setProperty("aws.roleArn", "arn:aws:iam::123456789012:role/node");
+        System.setProperty(
+                "aws.webIdentityTokenFile",
+                Files.writeString(directory.resolve("token"), "token").toString());
+        var signature = new CompletableFuture<String>();
+        serve(exchange -> {
+            signature.complete(exchange.getRequestHeaders().getFirst("Authorization"));
+            accept(exchange);
+        });
+
+        try {
+            store(Map.of("AWS_CA_BUNDLE", bundle.toString())).create("object", new byte[1], () -> {});
+        } finally {
+            sts.stop(0);
+        }
+
+        assertThat(signature.join()).contains("Credential=lent/");
+    }
+
+    @Test
+    void aLargeUploadThatIsRefusedUnreadIsToldWhy() throws IOException {
+        assertThat(refusalOfLargeUpload("403 Forbidden", true))
+                .hasMessage("S3 answered 403 QuotaExceeded")
+                .returns(StoreException.Kind.FULL, failure -> ((StoreException) failure).kind());
+    }
+
+    @Test
+    void itsStatusIsKeptIfTheServiceHangsUp() throws IOException {
+        assertThat(refusalOfLargeUpload("507 Insufficient Storage", false).kind())
+                .isEqualTo(StoreException.Kind.FULL);
+    }
+
     @Test
     void aBundleOfAuthoritiesThatCannotBeReadIsNamed() {
         assertThatThrownBy(() -> store(Map.of("AWS_CA_BUNDLE", "/no/such/file")).create("quick", new byte[1], () -> {}))
@@ -73,12 +154,7 @@ class S3StoreTest {
 
     @Test
     void aColdObjectIsToldFromAnOutage() {
-        serve(exchange -> {
-            byte[] error = "<Error><Code>InvalidObjectState</Code></Error>".getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(403, error.length);
-            exchange.getResponseBody().write(error);
-            exchange.close();
-        });
+        serve(exchange -> answer(exchange, 403, "<Error><Code>InvalidObjectState</Code></Error>"));
 
         assertThatThrownBy(() -> store(Map.of()).get("object", () -> {}))
                 .isInstanceOfSatisfying(
@@ -112,6 +188,61 @@ class S3StoreTest {
                 .forEach(stalled -> assertThatThrownBy(stalled::join).hasMessageContaining("in time"));
 
         assertThat(create(store, "quick", new byte[1]).join()).isTrue();
+    }
+
+    /** On a plain socket, since the JDK's server always answers {@code 100 Continue}. */
+    private static StoreException refusalOfLargeUpload(String status, boolean drains) throws IOException {
+        String error = "<Error><Code>QuotaExceeded</Code></Error>";
+        String refusal = "HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(status, error.length(), error);
+        try (var listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> {
+                while (!listener.isClosed()) {
+                    try (Socket socket = listener.accept()) {
+                        var in = new BufferedReader(
+                                new InputStreamReader(socket.getInputStream(), StandardCharsets.ISO_8859_1));
+                        in.lines().takeWhile(header -> !header.isEmpty()).forEach(_ -> {});
+                        socket.getOutputStream().write(refusal.getBytes(StandardCharsets.UTF_8));
+                        if (drains) {
+                            in.transferTo(Writer.nullWriter());
+                        }
+                    } catch (IOException | UncheckedIOException _) {
+                        // The client has hung up, or the test is over.
+                    }
+                }
+            });
+            System.setProperty("aws.endpointUrl", "http://127.0.0.1:" + listener.getLocalPort());
+            return catchThrowableOfType(
+                    StoreException.class, () -> store(Map.of()).create("object", new byte[20 << 20], () -> {}));
+        }
+    }
+
+    /** Its certificate is signed by itself, and is written to the bundle. */
+    private HttpsServer privateServer(Path bundle) throws Exception {
+        Path file = directory.resolve("keys.p12");
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-keystore", file.toString()));
+        command.addAll(List.of(
+                "-genkeypair -keyalg EC -alias own -dname CN=own -ext san=ip:127.0.0.1 -storepass secret".split(" ")));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        KeyStore keys = KeyStore.getInstance(file.toFile(), "secret".toCharArray());
+        Files.write(bundle, keys.getCertificate("own").getEncoded());
+
+        var managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        managers.init(keys, "secret".toCharArray());
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(managers.getKeyManagers(), null, null);
+        HttpsServer made = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        made.setHttpsConfigurator(new HttpsConfigurator(tls));
+        made.start();
+        return made;
+    }
+
+    private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+        byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+        exchange.sendResponseHeaders(status, bytes.length);
+        exchange.getResponseBody().write(bytes);
+        exchange.close();
     }
 
     private CompletableFuture<Boolean> create(ObjectStore store, String name, byte[] bytes) {
