@@ -63,6 +63,11 @@ public final class Restore {
         return with("accept_loss", true);
     }
 
+    /** Also takes one whose erasures the archive has lost in part. Those people come back, and must be erased again. */
+    public Restore acceptLostErasures() {
+        return with("accept_lost_erasures", true);
+    }
+
     /** Gives the tenant another name, and none of its keys. */
     public Restore as(String name) {
         return with("as", name);

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cold backup from before an upgrade was finalized is restored beside an archive from after that. */
 class BackupBeforeFinalizeTest {
@@ -131,7 +130,7 @@ class BackupBeforeFinalizeTest {
         RestoreFixture other = elsewhereAtOlderLevel();
         RestoreRequest request = RestoreFixture.one("shop", null, 0);
 
-        assertThat(other.failureOf(request)).contains("finalize", isSnapshotTaken ? "level" : "erasures");
+        assertThat(other.failureOf(request)).contains("finalize", "level");
         TenantEntry restored = other.restore(ArchiveScenes.withYes(request));
 
         assertThat(other.export(restored))
@@ -140,16 +139,33 @@ class BackupBeforeFinalizeTest {
                 .containsExactly("login:bob");
     }
 
-    @Test
-    @ExpectedToFail(value = "only the later rules know whom an erasure took", withExceptions = AssertionError.class)
-    void evenThoseThatOnlyTheLogHas() {
-        goBack(false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noConsentRestoresItWithoutErasuresThatOnlyTheLaterLevelHas(boolean isSnapshotTaken) {
+        goBack(isSnapshotTaken);
         RestoreFixture other = elsewhereAtOlderLevel();
         ArchiveScenes.objects(other, "/removals/").forEach(other.store()::lose);
+        RestoreRequest request = RestoreFixture.one("shop", null, 0);
 
-        TenantEntry restored = other.restore(ArchiveScenes.withYes(RestoreFixture.one("shop", null, 0)));
+        assertThat(other.failureOf(ArchiveScenes.withYes(request))).contains("erasures", "finalize");
+        assertThat(other.failureOf(request.acceptingLostErasures())).contains("erasures", "finalize");
+    }
 
-        assertThat(other.export(restored)).hasSize(1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norRecoversIt(boolean isSnapshotTaken) {
+        goBack(isSnapshotTaken);
+        ArchiveScenes.objects(archive, "/removals/").forEach(archive.store()::lose);
+
+        assertThatThrownBy(() -> cluster.recover(shop, RecoveryRequest.WITH_LOSS))
+                .hasMessageContainingAll("erasures", "finalize");
+        assertThatThrownBy(() -> cluster.recover(shop, RecoveryRequest.WITH_LOSS.acceptingLostErasures()))
+                .hasMessageContainingAll("erasures", "finalize");
+        finalizeUpgrade();
+        cluster.recover(shop, RecoveryRequest.WITH_LOSS);
+
+        assertThat(disks.idOf(archive.find("shop"), "login:ada")).isNull();
+        assertThat(disks.idOf(archive.find("shop"), "login:eve")).isNotNull();
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
-import static io.idgraph.cluster.api.RecoveryRequest.EXACT;
 import static io.idgraph.cluster.api.RecoveryRequest.WITH_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -158,8 +157,8 @@ class ForkedErasuresTest extends ColdRestoreFixture {
         save(operator(Op.ERASE, "b", 5, "login:bob"));
         setArchive(ARCHIVE);
 
-        assertThatThrownBy(() -> recover("shop", EXACT)).hasMessageContaining("its home's log is gone");
-        recover("shop", WITH_LOSS);
+        assertThatThrownBy(() -> recover("shop", WITH_LOSS)).hasMessageContaining("its home's log is gone");
+        recover("shop", WITH_LOSS.acceptingLostErasures());
 
         assertThat(served("login:ada", "login:bob", "cookie:his")).isEmpty();
     }
@@ -169,7 +168,8 @@ class ForkedErasuresTest extends ColdRestoreFixture {
     void oneThatWasPurgedTakesWhatOnlyTheArchiveHasOfHer() {
         purgeAdaInFork();
 
-        recoverFromArchive();
+        setArchive(ARCHIVE);
+        recover("shop", WITH_LOSS.acceptingLostErasures());
 
         assertThat(served("cookie:hers")).isEmpty();
     }

@@ -47,7 +47,7 @@ class ForkedFloorsTest extends ColdRestoreFixture {
         setArchive(ARCHIVE);
         setArchive("/other");
 
-        recover("shop", WITH_LOSS);
+        recover("shop", WITH_LOSS.acceptingLostErasures());
         save(link(9, "login:ada"));
 
         assertThat(has("shop", "login:ada")).isTrue();

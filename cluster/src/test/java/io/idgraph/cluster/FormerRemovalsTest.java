@@ -50,7 +50,7 @@ class FormerRemovalsTest extends ColdRestoreFixture {
         drill.cluster.world.runFor(10_000);
         drill.store().copyTo(archive.store());
 
-        recover("shop", WITH_LOSS);
+        recover("shop", WITH_LOSS.acceptingLostErasures());
 
         assertThat(has("shop", "login:ada")).isTrue();
     }
@@ -60,10 +60,11 @@ class FormerRemovalsTest extends ColdRestoreFixture {
         loseErasureAndMove();
         archive.store().setUnreachable(true);
 
-        assertThatThrownBy(() -> recover("shop", WITH_LOSS)).hasMessageContainingAll(ARCHIVE, "--abandon");
+        assertThatThrownBy(() -> recover("shop", WITH_LOSS.acceptingLostErasures()))
+                .hasMessageContainingAll(ARCHIVE, "--abandon");
         cluster.call("n0", _ -> cluster.node("n0").backups().set("/other", OptionalLong.empty(), true, TimeLimit.NONE));
 
-        assertThat(recover("shop", WITH_LOSS).keptAs()).isNotNull();
+        assertThat(recover("shop", WITH_LOSS.acceptingLostErasures()).keptAs()).isNotNull();
     }
 
     private void loseErasureAndMove() {
@@ -73,7 +74,8 @@ class FormerRemovalsTest extends ColdRestoreFixture {
     }
 
     private void assertThatRecoveryLacksAda() {
-        recover("shop", WITH_LOSS);
+        assertThatThrownBy(() -> recover("shop", WITH_LOSS)).hasMessageContainingAll(ARCHIVE, "--accept-lost-erasures");
+        recover("shop", WITH_LOSS.acceptingLostErasures());
         assertThat(has("shop", "login:ada")).isFalse();
     }
 }

@@ -72,8 +72,12 @@ class HarmedArchiveTest {
         harm(target, objects(target, "/removals/").get(1), isMissing);
 
         assertThat(verify(target, URL)).anyMatch(flaw -> flaw.contains("removals"));
-        assertThat(target.failureOf(shopAt(early))).contains("removals", "--yes");
-        assertThat(target.run(withYes(shopAt(early))).results().getFirst().losses())
+        assertThat(List.of(target.failureOf(shopAt(early)), target.failureOf(withYes(shopAt(early)))))
+                .allSatisfy(failure -> assertThat(failure).contains("removals", "--accept-lost-erasures"));
+        assertThat(target.run(shopAt(early).acceptingLostErasures())
+                        .results()
+                        .getFirst()
+                        .losses())
                 .singleElement()
                 .asString()
                 .contains("removals");

@@ -102,7 +102,9 @@ class UnmarkedCatalogTest extends LossFixture {
         assertAnswer(REVOKED, Failure.NOT_FOUND);
         assertAnswer(KEPT, null);
         assertSetAside();
-        cluster.recover(tenant, RecoveryRequest.WITH_LOSS);
+        cluster.recover(
+                tenant,
+                writesMeanwhile ? RecoveryRequest.WITH_LOSS.acceptingLostErasures() : RecoveryRequest.WITH_LOSS);
         assertThat(idOf(cluster.call("n1", service -> service.tenant("t")), "cookie:later"))
                 .isNotNull();
     }

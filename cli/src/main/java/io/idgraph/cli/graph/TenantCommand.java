@@ -149,6 +149,11 @@ public final class TenantCommand {
         private boolean acceptsLoss;
 
         @Option(
+                names = "--accept-lost-erasures",
+                description = "As --yes, and go on even if erased people would come back. Erase them again afterwards.")
+        private boolean acceptsLostErasures;
+
+        @Option(
                 names = "--free-first",
                 description = "Free the old records before it is rebuilt, if the archive has all of it.")
         private boolean freesFirst;
@@ -161,7 +166,8 @@ public final class TenantCommand {
             boolean wasSetAside = isListedAsSetAside();
             Recovered recovered;
             try {
-                recovered = tenant.recover(new RecoverOptions(discard, acceptsLoss, freesFirst, policy.fields()));
+                recovered = tenant.recover(
+                        new RecoverOptions(discard, acceptsLoss, freesFirst, policy.fields(), acceptsLostErasures));
             } catch (IdgraphException refusal) {
                 // Only the node that ran it knew the outcome.
                 if (!wasSetAside || !String.valueOf(refusal.getMessage()).contains("nothing to recover")) {

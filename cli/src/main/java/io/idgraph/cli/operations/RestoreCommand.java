@@ -46,8 +46,13 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Start from a snapshot at or before this position, as when a later one is damaged.")
     private @Nullable Long from;
 
-    @Option(names = "--yes", description = "Accept that a tenant may lack events or erasures.")
+    @Option(names = "--yes", description = "Accept that a tenant may lack its last events.")
     private boolean acceptsLoss;
+
+    @Option(
+            names = "--accept-lost-erasures",
+            description = "As --yes, and go on even if erased people would come back. Erase them again afterwards.")
+    private boolean acceptsLostErasures;
 
     @Option(names = "--as", paramLabel = "NAME", description = "Give it another name, and none of its keys.")
     private @Nullable String as;
@@ -94,6 +99,9 @@ public final class RestoreCommand implements Callable<Integer> {
         if (keepsKeys) {
             restore.keepKeys();
         }
+        if (acceptsLostErasures) {
+            restore.acceptLostErasures();
+        }
         if (acceptsLoss) {
             restore.acceptLoss();
         }
@@ -126,7 +134,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 terminal.remark(result.tenant() + " came from a lone snapshot. Send again any erasures made since.");
             }
             if (result.acceptedLoss() != null) {
-                terminal.remark(result.tenant() + " needed --yes: " + result.acceptedLoss());
+                terminal.remark(result.tenant() + " came back with a loss: " + result.acceptedLoss());
             }
         } else {
             terminal.say(result.tenant() + ": restored earlier, and left as it is");

@@ -16,8 +16,11 @@ public final class Editions {
 
     /** Why a recovery or restore leaves out the end of an archived tenant. */
     public static final String REST_IS_LATER =
-            "the rest was archived at a later level, and comes back only if you run idgraph upgrade finalize first"
-                    + " (without that, the erasures of its last 15 seconds must be sent again)";
+            "the rest was archived at a later level, and comes back only if you run idgraph upgrade finalize first";
+
+    /** Only the later rules can tell whom such erasures took, so no consent gets past this. */
+    public static final String ERASURES_ARE_LATER =
+            "its latest erasures may have been archived only at a later level; run idgraph upgrade finalize first";
 
     private Editions() {}
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster whose tenants are meant, as the archive numbers them, or 0 for the latest
  * @param keepsKeys whether to take keys from an archive that its cluster has left, and that may lack revocations
  * @param acceptsLoss whether a tenant whose log has a flaw comes back up to that
+ * @param acceptsLostErasures whether it comes back even with people whose erasure can no longer be read
  */
 public record RestoreRequest(
         String url,
@@ -23,8 +24,34 @@ public record RestoreRequest(
         int partitions,
         long cluster,
         boolean keepsKeys,
-        boolean acceptsLoss) {
+        boolean acceptsLoss,
+        boolean acceptsLostErasures) {
     public static final long END = Long.MAX_VALUE;
+
+    /** How a refusal ends if going on could bring erased people back. */
+    public static final String LOST_ERASURES_CONSENT = ". Repair the archive if you can. Otherwise go on with"
+            + " --accept-lost-erasures, or accept_lost_erasures over HTTP, and erase those people again";
+
+    public RestoreRequest {
+        acceptsLoss |= acceptsLostErasures;
+    }
+
+    public RestoreRequest(
+            String url,
+            @Nullable String tenant,
+            long to,
+            long from,
+            @Nullable String as,
+            int partitions,
+            long cluster,
+            boolean keepsKeys,
+            boolean acceptsLoss) {
+        this(url, tenant, to, from, as, partitions, cluster, keepsKeys, acceptsLoss, false);
+    }
+
+    public RestoreRequest acceptingLostErasures() {
+        return new RestoreRequest(url, tenant, to, from, as, partitions, cluster, keepsKeys, true, true);
+    }
 
     public static RestoreRequest ofAll(String url) {
         return new RestoreRequest(url, null, END, END, null, 0, 0, false, false);

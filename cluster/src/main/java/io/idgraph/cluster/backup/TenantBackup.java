@@ -8,7 +8,6 @@ import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.SnapshotListing;
 import io.idgraph.cluster.archive.Sweep;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -163,8 +162,7 @@ final class TenantBackup {
             return list().thenCompose(_ -> take());
         }
         var id = context.newSnapshotId(cluster, tenant);
-        boolean followsAnother =
-                !listing.saved().isEmpty() && context.directory().level() >= Levels.SECOND;
+        boolean followsAnother = !listing.saved().isEmpty();
         boolean wasNeeded = needsNewStart;
         needsNewStart = false;
         underWay.add(id);

@@ -28,6 +28,7 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.answer.RetractionPage;
@@ -321,6 +322,10 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, RecoveryRequest request) {
+            if (request.acceptsLostErasures() && !Feature.LOST_ERASURES_CONSENT.isOnAt(directory.level())) {
+                return ServiceException.failed(
+                        Failure.CONFLICT, "lost erasures can be accepted only after idgraph upgrade finalize");
+            }
             return Recoveries.ask(groups, tenant, request, deadline());
         }
 

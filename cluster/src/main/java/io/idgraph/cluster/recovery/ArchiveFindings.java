@@ -87,6 +87,15 @@ record ArchiveFindings(
         return best != null && isLast && best.run().flaw() == null;
     }
 
+    /** The last position that may be an erasure under rules which the cluster's level lacks, or 0. */
+    long lastErasureOfLaterLevel() {
+        ArchivedTenant.LaterLevel later = best == null ? null : best.later();
+        if (later != null) {
+            return later.end() < highest ? highest : later.lastErasure();
+        }
+        return Editions.REST_IS_LATER.equals(damage) ? highest : 0;
+    }
+
     void close() {
         Stream.of(best, source).filter(Objects::nonNull).forEach(ArchivedTenant::close);
     }

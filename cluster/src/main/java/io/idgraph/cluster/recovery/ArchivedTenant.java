@@ -13,25 +13,51 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.platform.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** A tenant's sound snapshot in its cluster's archive, or else its birth, and the archived log that follows it. Close it after use. */
-record ArchivedTenant(Archive archive, Base base, ArchivedLog log, ArchivedRun run) {
+/**
+ * A tenant's sound snapshot in its cluster's archive, or else its birth, and the archived log that follows it. Close it after use.
+ *
+ * @param later null unless the log goes on at a later level than the cluster's
+ */
+record ArchivedTenant(
+        Archive archive,
+        Base base,
+        ArchivedLog log,
+        ArchivedRun run,
+        @Nullable LaterLevel later) {
+    /**
+     * The part of the log that the cluster cannot replay.
+     *
+     * @param lastErasure its position, or 0
+     */
+    record LaterLevel(long lastErasure, long end) {}
+
     /** The log ends where a cluster of this level can follow it no further. */
     static CompletableFuture<ArchivedTenant> withLog(
             Loop loop, ScratchFile scratch, Archive archive, Base base, int level) {
         return ArchivedLog.load(loop, scratch, archive, base.cluster(), List.of(base.start()))
                 .thenCompose(log -> log.runOf(base.lineage().id())
-                        .thenCompose(run -> within(Editions.at(level), loop, base, run))
-                        .thenApply(run -> new ArchivedTenant(archive, base, log, run)));
+                        .thenCompose(run ->
+                                new ArchivedTenant(archive, base, log, run, null).within(Editions.at(level), loop)));
     }
 
-    private static CompletableFuture<ArchivedRun> within(Edition edition, Loop loop, Base base, ArchivedRun run) {
-        return edition == Edition.CURRENT
-                ? CompletableFuture.completedFuture(run)
-                : new LaterLog(loop, run, base.position())
-                        .endOf(edition)
-                        .thenApply(end -> end.map(position -> run.endedAt(position, Editions.REST_IS_LATER))
-                                .orElse(run));
+    private CompletableFuture<ArchivedTenant> within(Edition edition, Loop loop) {
+        if (edition == Edition.CURRENT) {
+            return CompletableFuture.completedFuture(this);
+        }
+        return new LaterLog(loop, run, base.position())
+                .endOf(edition)
+                .thenCompose(end -> end.isEmpty()
+                        ? CompletableFuture.completedFuture(this)
+                        : new LaterLog(loop, run, end.get())
+                                .lastErasure()
+                                .thenApply(erasure -> new ArchivedTenant(
+                                        archive,
+                                        base,
+                                        log,
+                                        run.endedAt(end.get(), Editions.REST_IS_LATER),
+                                        new LaterLevel(erasure, run.end()))));
     }
 
     /** Whether the archived history goes through the end of the home's log. Before the snapshot only a leap can tell otherwise. */
@@ -57,7 +83,7 @@ record ArchivedTenant(Archive archive, Base base, ArchivedLog log, ArchivedRun r
     }
 
     ArchivedTenant doubtedFor(String reason) {
-        return new ArchivedTenant(archive, base, log, run.endedBy(reason));
+        return new ArchivedTenant(archive, base, log, run.endedBy(reason), later);
     }
 
     void close() {

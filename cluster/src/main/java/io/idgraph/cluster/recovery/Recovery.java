@@ -3,6 +3,7 @@ package io.idgraph.cluster.recovery;
 import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.Eras;
@@ -116,8 +117,8 @@ final class Recovery {
         return remainingBars()
                 .flawAfter(null, null)
                 .thenCompose(flaw -> {
-                    if (flaw.isPresent() && !request.acceptsLoss()) {
-                        throw new ServiceException(Failure.CONFLICT, flaw.get() + RecoveryPlan.CONSENT);
+                    if (flaw.isPresent() && !request.acceptsLostErasures()) {
+                        throw new ServiceException(Failure.CONFLICT, flaw.get() + RestoreRequest.LOST_ERASURES_CONSENT);
                     }
                     return survey(true);
                 })
@@ -169,7 +170,9 @@ final class Recovery {
                 .thenCompose(plan -> {
                     Prefix prefix = prefixOf(plan);
                     end = prefix.end();
-                    return freeIfAsked(plan.remains())
+                    return remainingBars()
+                            .requireThrough(plan.isWhole() ? 0 : archived().lastErasureOfLaterLevel())
+                            .thenCompose(_ -> freeIfAsked(plan.remains()))
                             .thenCompose(_ -> build(prefix, plan.remains()))
                             .thenCompose(made -> open(
                                     made,
@@ -325,7 +328,8 @@ final class Recovery {
 
     /** What was removed in the lost positions must not come back. */
     private CompletableFuture<LaterBars> laterBars(TenantEntry made, @Nullable Prefix kept, Remains remains) {
-        return remainingBars().after(kept, made, request.freesFirst() ? null : remains.home(), request.acceptsLoss());
+        return remainingBars()
+                .after(kept, made, request.freesFirst() ? null : remains.home(), request.acceptsLostErasures());
     }
 
     private RemainingBars remainingBars() {

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.recovery;
 
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
@@ -22,17 +23,23 @@ import org.jspecify.annotations.Nullable;
  * @param furthest the highest position that is known to have been given out
  * @param doubt why the prefix may lack others, or null
  * @param remarks what else the operator should know of the archive, as clauses that each begin with a semicolon
+ * @param lostErasures why erased people may come back, or null
  */
 record RecoveryPlan(
         Remains remains,
         @Nullable Prefix prefix,
         long furthest,
         @Nullable String doubt,
-        String remarks) {
-    static final String CONSENT = ". Accept that loss with --yes, or over HTTP with accept_loss";
+        String remarks,
+        @Nullable String lostErasures) {
+    private static final String CONSENT = ". Accept that loss with --yes, or over HTTP with accept_loss";
 
     /** Any shard has room for a tenant of this size, or is about to be full anyway. */
     private static final long SMALL_BYTES = 4 << 20;
+
+    RecoveryPlan(Remains remains, @Nullable Prefix prefix, long furthest, @Nullable String doubt, String remarks) {
+        this(remains, prefix, furthest, doubt, remarks, null);
+    }
 
     /** @param verdict what the last census found */
     static CompletableFuture<RecoveryPlan> make(
@@ -127,7 +134,8 @@ record RecoveryPlan(
                         prefix,
                         furthest,
                         Objects.requireNonNullElse(doubt, "not with all its removals"),
-                        remarks + "; " + why))
+                        remarks,
+                        why))
                 .orElse(this);
     }
 
@@ -181,7 +189,7 @@ record RecoveryPlan(
                             + ". Restore a backup; or save what is left with export --remains, "
                             + "and start it empty with --discard");
         }
-        if (!isWhole() && !request.acceptsLoss()) {
+        if (lostErasures != null ? !request.acceptsLostErasures() : !isWhole() && !request.acceptsLoss()) {
             throw new ServiceException(
                     Failure.CONFLICT,
                     "the tenant can come back up to position " + prefix.rank()
@@ -189,7 +197,11 @@ record RecoveryPlan(
                                     ? ", but had reached " + furthest
                                     : doubt == null ? "" : ", but " + doubt)
                             + (renumbers() ? "; its log is from before 0.5.0, so every profile gets a new ID" : "")
-                            + remarks + CONSENT + ". The old records are then kept");
+                            + remarks
+                            + (lostErasures == null
+                                    ? CONSENT
+                                    : "; " + lostErasures + RestoreRequest.LOST_ERASURES_CONSENT)
+                            + ". The old records are then kept");
         }
         return prefix;
     }

@@ -2,6 +2,7 @@ package io.idgraph.cluster.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives;
 import io.idgraph.cluster.archive.OwnFolders;
@@ -18,6 +19,8 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -56,6 +59,24 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         ofFork.or(() -> flaws.stream().findFirst()).map("erased people may come back, since "::concat));
     }
 
+    /** Fails unless the archive's removals have all erasures up to this position, which the log cannot give at this level. */
+    CompletableFuture<Void> requireThrough(long position) {
+        if (position == 0) {
+            return completedFuture(null);
+        }
+        var complete = new LongSummaryStatistics();
+        return patience.with(this::presentFolders)
+                .thenCompose(folders -> Sweep.over(
+                        folders,
+                        1,
+                        folder -> patience.with(folder::completeThrough).thenAccept(complete::accept)))
+                .thenRun(() -> {
+                    if (complete.getMax() < position) {
+                        throw new ServiceException(Failure.CONFLICT, Editions.ERASURES_ARE_LATER);
+                    }
+                });
+    }
+
     private CompletableFuture<Optional<String>> flawOfFork(HomeRemains home, long kept) {
         return patience.with(() -> new HomeLog(context, tenant.id(), home).startFrom(parted(kept)))
                 .thenApply(start -> Optional.of("its home's log is gone up to position " + start
@@ -64,7 +85,7 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
     }
 
     CompletableFuture<LaterBars> after(
-            @Nullable Prefix kept, TenantEntry standIn, @Nullable HomeRemains home, boolean acceptsLoss) {
+            @Nullable Prefix kept, TenantEntry standIn, @Nullable HomeRemains home, boolean acceptsLostErasures) {
         long after = keptOf(kept, home);
         boolean isForked = verdict().isForked();
         var archivedTo = new LongSummaryStatistics();
@@ -75,7 +96,7 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         folders,
                         1,
                         folder -> patience.with(folder::lastPosition).thenAccept(last -> {
-                            LaterBars.Source archived = acceptsLoss
+                            LaterBars.Source archived = acceptsLostErasures
                                     ? (since, taker) -> folder.forEachLeft(isForked ? 0 : since, taker)
                                             .thenAccept(_ -> {})
                                     : folder::forEach;

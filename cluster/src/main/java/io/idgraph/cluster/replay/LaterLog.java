@@ -28,6 +28,18 @@ public record LaterLog(Loop loop, LogSource log, long after) {
         return forEachPage(page -> taker.apply(entriesOf(page, ops)));
     }
 
+    /** The position of its last erasure, or 0. */
+    public CompletableFuture<Long> lastErasure() {
+        long[] last = {0};
+        return forEach(Set.of(Op.ERASE), entries -> {
+                    entries.stream()
+                            .filter(LogEntry.OfEvent.class::isInstance)
+                            .forEach(erasure -> last[0] = erasure.position());
+                    return CompletableFuture.completedFuture(null);
+                })
+                .thenApply(_ -> last[0]);
+    }
+
     /** The position after which it first goes over to a later edition, if it does. */
     public CompletableFuture<Optional<Long>> endOf(Edition edition) {
         List<Long> ends = new ArrayList<>();

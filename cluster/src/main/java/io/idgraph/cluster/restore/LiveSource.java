@@ -49,7 +49,7 @@ record LiveSource(
     private CompletableFuture<BarsPage> page(long after, long key) {
         return patience.with(() -> ask(after, key)).exceptionally(thrown -> {
             onLoss.accept(tenant.name()
-                    + " could not be asked for its latest erasures, which must be sent to the copy again: "
+                    + " could not be asked for its latest erasures: "
                     + ServiceException.of(thrown).getMessage());
             return BarsPage.NONE;
         });

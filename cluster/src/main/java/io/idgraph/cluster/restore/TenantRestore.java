@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +110,7 @@ final class TenantRestore {
                         ? folder.forEachLeft(after, taker).thenAccept(_ -> {})
                         : folder.forEach(after, taker))));
         if (live != null) {
-            removals.add(new LiveSource(context, patience, live, origin.bars(), this::accept));
+            removals.add(new LiveSource(context, patience, live, origin.bars(), this::acceptLostErasures));
         }
     }
 
@@ -183,9 +184,8 @@ final class TenantRestore {
                                 .thenAccept(flaws -> {
                                     if (!flaws.isEmpty()) {
                                         incomplete.add(folder);
-                                        losses.add(
-                                                flaws.getFirst()
-                                                        + "; with --yes, those whom it erased come back, and must be erased again");
+                                        acceptLostErasures(
+                                                flaws.getFirst() + ", so those whom it erased would come back");
                                     }
                                 }))
                 .thenRun(() -> {
@@ -277,8 +277,18 @@ final class TenantRestore {
         return new LatestRemovals(tools, patience, origin, newest -> newBuild(newest, name))
                 .past(Math.min(to, log.end()), log)
                 .thenAccept(pages -> removals.add(origin.bars().size(), (_, taker) -> Sweep.over(pages, 1, taker)))
-                .exceptionally(thrown -> doWithout(
-                        "its last erasures could not be worked out from its log, and must be sent again", thrown));
+                .exceptionally(thrown -> {
+                    ServiceException cause = ServiceException.of(thrown);
+                    if (Patience.mayPass(cause)) {
+                        throw cause;
+                    }
+                    if (Editions.at(context.directory().level()) != Edition.CURRENT) {
+                        throw new ServiceException(
+                                Failure.CONFLICT, Editions.ERASURES_ARE_LATER + " (" + cause.getMessage() + ")");
+                    }
+                    acceptLostErasures("its last erasures could not be worked out from its log: " + cause.getMessage());
+                    return null;
+                });
     }
 
     private CompletableFuture<Void> addArchivedWitness(long era) {
@@ -320,6 +330,14 @@ final class TenantRestore {
     private void accept(String loss) {
         if (!request.acceptsLoss()) {
             throw new ServiceException(Failure.CONFLICT, loss + ". Try again, or add --yes");
+        }
+        losses.add(loss);
+    }
+
+    private void acceptLostErasures(String loss) {
+        if (!request.acceptsLostErasures()) {
+            String others = losses.stream().map(other -> other + ". Also, ").collect(Collectors.joining());
+            throw new ServiceException(Failure.CONFLICT, others + loss + RestoreRequest.LOST_ERASURES_CONSENT);
         }
         losses.add(loss);
     }

@@ -3,7 +3,10 @@ package io.idgraph.control.api;
 /** The formats, messages and rules that a level adds. Nodes of the last release know none of them. */
 public enum Feature {
     /** Tenants come under the sixth edition of the matching rules. */
-    SIXTH_EDITION(Levels.THIRD);
+    SIXTH_EDITION(Levels.THIRD),
+
+    /** A request to recover a tenant can accept that erasures are lost. */
+    LOST_ERASURES_CONSENT(Levels.THIRD);
 
     private final int since;
 

@@ -24,7 +24,8 @@ record RecoveryCalls(Tenants tenants) {
 
     /** The field {@code discard} is required, so that the caller says what may become of the tenant's data. */
     private CompletableFuture<Response> recover(Call call) {
-        JsonNode body = JsonBody.read(call, List.of("discard", "accept_loss", "free_first", "policy"));
+        JsonNode body =
+                JsonBody.read(call, List.of("discard", "accept_loss", "accept_lost_erasures", "free_first", "policy"));
         JsonNode policy = body.path("policy");
         JsonBody.require(
                 policy.isMissingNode()
@@ -37,7 +38,8 @@ record RecoveryCalls(Tenants tenants) {
                 flag(body, "discard"),
                 flag(body, "accept_loss"),
                 flag(body, "free_first"),
-                policy.isObject() ? PolicyJson.read(policy) : null);
+                policy.isObject() ? PolicyJson.read(policy) : null,
+                flag(body, "accept_lost_erasures"));
         JsonBody.require(!request.discards() || !request.freesFirst(), "discard and free_first cannot both be true");
         return tenants.onLoop(call, (service, tenant) -> service.recover(tenant, request))
                 .thenApply(progress -> Response.json(json -> {

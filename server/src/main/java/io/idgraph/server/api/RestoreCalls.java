@@ -17,8 +17,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Begins a restore, and tells how it is going. */
 record RestoreCalls(IdentityService service) {
-    private static final List<String> FIELDS =
-            List.of("url", "all", "tenant", "to", "from", "as", "partitions", "cluster", "keep_keys", "accept_loss");
+    private static final List<String> FIELDS = List.of(
+            "url",
+            "all",
+            "tenant",
+            "to",
+            "from",
+            "as",
+            "partitions",
+            "cluster",
+            "keep_keys",
+            "accept_loss",
+            "accept_lost_erasures");
     private static final List<String> ONLY_FOR_ONE = List.of("to", "from", "as", "partitions");
 
     private static final long POSITION_MAX = 1L << 53;
@@ -86,7 +96,8 @@ record RestoreCalls(IdentityService service) {
                 body.has("partitions") ? (int) positive(body, "partitions", PolicyChange.PARTITIONS_MAX) : 0,
                 cluster.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(cluster),
                 flag(body, "keep_keys"),
-                flag(body, "accept_loss"));
+                flag(body, "accept_loss"),
+                flag(body, "accept_lost_erasures"));
     }
 
     private static @Nullable String name(JsonNode body, String field) {

@@ -157,7 +157,8 @@ final class Operator {
             return Fate.RECOVERED;
         }
         onConsent.run();
-        if (recover(old, RecoveryRequest.WITH_LOSS)) {
+        if (recover(old, RecoveryRequest.WITH_LOSS)
+                || recover(old, RecoveryRequest.WITH_LOSS.acceptingLostErasures())) {
             observer.count("drill: a recovery with a loss", 1);
             world.runFor(KEEPING_MILLIS);
             requireKept(old, holders);
