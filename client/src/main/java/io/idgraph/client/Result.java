@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param stillConnected for an unlink, whether other links keep its ends in one profile
  * @param removed for an erasure, how many identifiers went. A duplicate does not say
  * @param heldPartners for an erasure, the first 1,000 of those that only held pairs tied to them. They stay
- * @param profileId with {@code version}, see {@link Tenant#sendWithProfiles}
+ * @param profileId with {@code version} and {@code profileOf}, see {@link Tenant#sendWithProfiles}
  */
 public record Result(
         Status status,
@@ -29,7 +29,8 @@ public record Result(
         long removed,
         List<String> heldPartners,
         @Nullable String profileId,
-        long version) {
+        long version,
+        @Nullable String profileOf) {
     public Result(
             Status status,
             long position,
@@ -38,7 +39,7 @@ public record Result(
             List<HeldPair> held,
             List<Ignored> ignored,
             boolean stillConnected) {
-        this(status, position, reason, message, held, ignored, stillConnected, 0, List.of(), null, 0);
+        this(status, position, reason, message, held, ignored, stillConnected, 0, List.of(), null, 0, null);
     }
 
     /** All but {@link #REFUSED} mean that the event is saved. A write key sees {@link #SAVED} for all but a hold and {@link #EXPIRED}. */

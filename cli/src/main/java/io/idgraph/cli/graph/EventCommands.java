@@ -30,7 +30,7 @@ public final class EventCommands {
         @Option(names = "--confirmed", description = "Vouch that the emails and phones are this person's own.")
         private boolean confirmed;
 
-        @Option(names = "--profiles", description = "Show the profile ID of the first identifier too.")
+        @Option(names = "--profiles", description = "Show the profile ID of the strongest identifier too.")
         private boolean profiles;
 
         @Override

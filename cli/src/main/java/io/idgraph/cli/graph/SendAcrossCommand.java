@@ -22,7 +22,7 @@ public final class SendAcrossCommand implements Callable<Integer> {
             description = "JSON Lines or a JSON array of up to 10,000 events, each with a tenant.")
     private Path file = Path.of("");
 
-    @Option(names = "--profiles", description = "Show the profile ID of each link's first identifier too.")
+    @Option(names = "--profiles", description = "Show the profile ID of each link's strongest identifier too.")
     private boolean profiles;
 
     @Mixin

@@ -1,7 +1,6 @@
 package io.idgraph.graph.event;
 
 import io.idgraph.graph.identifier.HashedEmails;
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteWriter;
 
@@ -50,11 +49,6 @@ public final class IdentifierSet {
             }
         }
         return placeOfOtherSpelling(bytes, offset) >= 0;
-    }
-
-    /** The one that was added first. */
-    public Identifier first() {
-        return Identifier.at(packed.array(), 0);
     }
 
     public int size() {

@@ -1,6 +1,8 @@
 package io.idgraph.graph.profile;
 
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.identifier.VendorTypes;
 import java.util.Arrays;
 
 /** A profile's oldest member of each role. They are looked for when first asked for, and kept up from then on. */
@@ -17,6 +19,21 @@ public final class Seniors {
 
         Role(long claimToOwn) {
             firstRank = claimToOwn << CLASS_SHIFT;
+        }
+
+        public static Role of(byte[] packed, int offset) {
+            return switch (PackedIdentifier.countsAs(packed, offset)) {
+                case LOGIN -> LOGIN;
+                case EMAIL -> EMAIL;
+                case PHONE -> PHONE;
+                case OTHER -> VendorTypes.kindOf(PackedIdentifier.type(packed, offset)) == null ? OWN_TYPE : BROWSER;
+                case DEVICE, COOKIE -> BROWSER;
+            };
+        }
+
+        /** Whether it has the better claim to own a profile, whatever their ages. */
+        public boolean ownsBefore(Role other) {
+            return firstRank < other.firstRank;
         }
     }
 
@@ -148,13 +165,6 @@ public final class Seniors {
     }
 
     private Role roleOf(int member) {
-        IdentifierList members = profile.members();
-        return switch (members.countsAs(member)) {
-            case LOGIN -> Role.LOGIN;
-            case EMAIL -> Role.EMAIL;
-            case PHONE -> Role.PHONE;
-            case OTHER -> members.vendorsKind(member) == null ? Role.OWN_TYPE : Role.BROWSER;
-            case DEVICE, COOKIE -> Role.BROWSER;
-        };
+        return Role.of(profile.members().array(), profile.members().offset(member));
     }
 }

@@ -1,20 +1,23 @@
 package io.idgraph.server.api;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.intake.Submission.Lead;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up the profiles of one request's saved links. They are saved already, so a lookup that fails only leaves its profile out. */
 final class Enrichment {
@@ -24,6 +27,15 @@ final class Enrichment {
     private final Call call;
     private final List<CompletableFuture<?>> reads = new ArrayList<>(0);
     private boolean hasEnded;
+
+    /** A link's profile, which is null if its strongest identifier has none. */
+    record Found(String identifier, @Nullable ProfileView profile) {
+        void writeTo(JsonGenerator json) throws IOException {
+            json.writeStringField("profile_id", profile == null ? null : profile.id());
+            json.writeObjectField("version", profile == null ? null : profile.version());
+            json.writeStringField("profile_of", identifier);
+        }
+    }
 
     Enrichment(Tenants tenants, Call call) {
         this.tenants = tenants;
@@ -73,10 +85,12 @@ final class Enrichment {
                 .lookUp(call, tenant, leads.size(), () -> resolve(tenant, identifiers, position))
                 .thenAccept(found -> {
                     for (int i = 0; !hasEnded && i < leads.size(); i++) {
+                        Lead lead = leads.get(i);
                         part.profiles()
                                 .put(
-                                        leads.get(i).indexInBatch(),
-                                        Optional.ofNullable(found.profiles().get(i)));
+                                        lead.indexInBatch(),
+                                        new Found(
+                                                lead.asSent(), found.profiles().get(i)));
                     }
                 });
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +55,7 @@ final class EventResults {
             Submission submission,
             @Nullable Outcomes outcomes,
             IntUnaryOperator places,
-            Map<Integer, Optional<ProfileView>> profiles) {
+            Map<Integer, Enrichment.Found> profiles) {
         Part(Submission submission, @Nullable Outcomes outcomes, IntUnaryOperator places) {
             this(submission, outcomes, places, new HashMap<>());
         }
@@ -142,21 +140,9 @@ final class EventResults {
                 sink.bytes().raw(UNSAVED[Unsaved.at(place).ordinal()]);
                 return Unsaved.at(place).refusal() != null;
             }
-            JsonFields profile = part.profiles.isEmpty() ? null : profileOf(inBatch - 1);
+            Enrichment.Found profile = part.profiles.isEmpty() ? null : part.profiles.get(inBatch - 1);
             writeSaved(Objects.requireNonNull(part.outcomes), place, remark, isUnlink, profile, sink);
             return true;
-        }
-
-        private @Nullable JsonFields profileOf(int event) {
-            Optional<ProfileView> profile = part.profiles.getOrDefault(event, Optional.empty());
-            return !part.profiles.containsKey(event)
-                    ? null
-                    : json -> {
-                        json.writeStringField(
-                                "profile_id", profile.map(ProfileView::id).orElse(null));
-                        json.writeObjectField(
-                                "version", profile.map(ProfileView::version).orElse(null));
-                    };
         }
 
         private @Nullable Remark takeRemark() {
@@ -190,7 +176,7 @@ final class EventResults {
             int event,
             @Nullable Remark remark,
             boolean isUnlink,
-            @Nullable JsonFields profile,
+            Enrichment.@Nullable Found profile,
             BodySink sink)
             throws IOException {
         ByteWriter out = sink.bytes();
@@ -212,7 +198,7 @@ final class EventResults {
             json.writeStringField("status", showStatus ? status.text() : SAVED);
             json.writeNumberField("position", all.position(event));
             if (profile != null) {
-                profile.write(json);
+                profile.writeTo(json);
             }
             if (showHeld) {
                 JsonParts.held(json, all.held(event));

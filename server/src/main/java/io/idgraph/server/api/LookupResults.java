@@ -34,8 +34,9 @@ final class LookupResults {
     private static final byte[] SIZE = ascii(",\"size\":");
     private static final byte[] AS_OF = ascii(",\"as_of\":");
     private static final byte[] END = ascii("]}\n");
-    private static final byte[] UNKNOWN_IDENTIFIER = ascii("{\"error\":\"unknown_identifier\","
-            + "\"code\":\"unknown_identifier\",\"message\":\"no saved event has created this identifier\"");
+    private static final byte[] UNKNOWN_IDENTIFIER = ascii(
+            "{\"error\":\"unknown_identifier\","
+                    + "\"code\":\"unknown_identifier\",\"message\":\"no profile has this identifier: it was never saved, or has expired or been erased\"");
     private static final int USUAL_PROFILE_BYTES = 84;
 
     /** The memory of a profile without members, or of an error. */

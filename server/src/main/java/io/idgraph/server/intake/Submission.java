@@ -33,14 +33,16 @@ public record Submission(
     /** What to say of a link if it turns out to be stale, since its sender may be right and would never know. */
     public record Doubt(int indexInBatch, Remark ifStale) {}
 
-    /** A link's first valid identifier, in the order in which they were sent. */
-    public record Lead(int index, int indexInBatch, Identifier identifier) {}
+    /** A link's {@linkplain Strongest strongest} valid identifier, and how its sender spelled that. */
+    public record Lead(int index, int indexInBatch, Identifier identifier, String asSent) {}
 
     /** About how much memory this holds while it waits to be saved. */
     public long bytes() {
         long bytes = batch.byteSize();
         for (Lead lead : leads) {
-            bytes += OBJECT_OVERHEAD + lead.identifier().packed().length;
+            bytes += 2 * OBJECT_OVERHEAD
+                    + lead.identifier().packed().length
+                    + 2L * lead.asSent().length();
         }
         for (Remark remark : remarks) {
             bytes += bytesOf(remark);

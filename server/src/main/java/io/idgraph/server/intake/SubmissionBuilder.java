@@ -41,7 +41,9 @@ final class SubmissionBuilder {
     private final List<Remark> remarks = new ArrayList<>();
     private final List<Submission.Doubt> doubts = new ArrayList<>();
     private final List<Submission.Lead> leads = new ArrayList<>();
-    private boolean notesLeads;
+    /** Null unless profiles were asked for. */
+    private @Nullable Strongest strongest;
+
     private Normaliser normaliser;
     private Recipient recipient;
     private Measure measure = (_, addedWeight, _) -> requireWithinLimits(addedWeight);
@@ -95,7 +97,7 @@ final class SubmissionBuilder {
     }
 
     SubmissionBuilder notingLeads(boolean wanted) {
-        notesLeads = wanted;
+        strongest = wanted ? new Strongest() : null;
         return this;
     }
 
@@ -192,6 +194,9 @@ final class SubmissionBuilder {
 
     void clearIdentifiers() {
         identifiers.clear();
+        if (strongest != null) {
+            strongest.clear();
+        }
         ignored.clear();
         unfitForLinks.clear();
         unreadCount = 0;
@@ -214,6 +219,9 @@ final class SubmissionBuilder {
         Flaw flaw = formFlaw == null ? normaliser.strictLinkFlaw() : formFlaw;
         if (flaw == null) {
             identifiers.add(normaliser.packed(), 0);
+            if (strongest != null) {
+                strongest.consider(normaliser.packed(), prefixOf(type) + echo(json));
+            }
         } else {
             ignore(type, json, flaw);
         }
@@ -235,6 +243,9 @@ final class SubmissionBuilder {
             list(value.ifLeftOut);
         } else if (!isOverfull()) {
             identifiers.add(value.identifier.packed(), 0);
+            if (strongest != null) {
+                strongest.consider(value.identifier.packed(), value.ifLeftOut.text());
+            }
         }
     }
 
@@ -301,8 +312,8 @@ final class SubmissionBuilder {
             if (losesToAnyUnlink) {
                 doubts.add(new Submission.Doubt(batchCount, remark(RefusalReason.STALE_WITHOUT_TS)));
             }
-            if (notesLeads && op == Op.LINK) {
-                leads.add(new Submission.Lead(eventCount, batchCount, identifiers.first()));
+            if (strongest != null && op == Op.LINK) {
+                leads.add(strongest.asLead(eventCount, batchCount));
             }
             batchCount++;
             int bytesBefore = batch.byteSize();
@@ -346,6 +357,9 @@ final class SubmissionBuilder {
         Flaw linkFlaw = normaliser.strictLinkFlaw();
         if (linkFlaw == null) {
             identifiers.add(normaliser.packed(), 0);
+            if (strongest != null) {
+                strongest.consider(normaliser.packed(), echo(json));
+            }
         } else {
             unfitForLinks.add(Identifier.at(normaliser.packed(), 0));
             ignore("", json, linkFlaw);
@@ -387,7 +401,7 @@ final class SubmissionBuilder {
     }
 
     private static Remark.Ignored leftOut(String prefix, JsonScanner json, Flaw flaw) {
-        return new Remark.Ignored(prefix + echo(json.text(), json.textStart(), json.textLength()), flaw);
+        return new Remark.Ignored(prefix + echo(json), flaw);
     }
 
     private static String prefixOf(byte[] type) {
@@ -457,6 +471,10 @@ final class SubmissionBuilder {
             throw new RequestTooLargeException(
                     "written out in full, the events come to more than " + BYTES_MAX + " bytes; send fewer at a time");
         }
+    }
+
+    private static String echo(JsonScanner json) {
+        return echo(json.text(), json.textStart(), json.textLength());
     }
 
     private static String echo(byte[] text, int start, int length) {

@@ -28,7 +28,7 @@ class EnrichmentTest {
     private static final long SEEN = 1_700_000_000_000L;
 
     @Test
-    void eachSavedLinkGetsTheProfileOfTheIdentifierThatItNamesFirst() {
+    void eachSavedLinkGetsTheProfileOfTheFirstAmongEqualIdentifiers() {
         Tenant tenant = SharedCluster.newTenant("enriched", Map.of("partitions", 3));
         tenant.send(List.of(Event.link(SEEN, "login:gone"), Event.erase("e", "login:gone")));
         IdgraphClient client = SharedCluster.clientWith(tenant.keys().create("enrich", ""));
@@ -55,6 +55,24 @@ class EnrichmentTest {
         assertThat(Run.onSharedCluster("link", "-t", "enriched", "--profiles", "login:a")
                         .out())
                 .contains(a.profileId());
+    }
+
+    @Test
+    void whoeverSignsInOnASharedBrowserNeverGetsItsOwnersProfile() {
+        Tenant tenant = SharedCluster.newTenant("enriched-tablet", Map.of());
+        tenant.send(List.of(
+                Event.link(SEEN, "login:amy", "cookie:tab"),
+                Event.link(SEEN, "login:gone"),
+                Event.erase("e", "login:gone")));
+
+        List<Result> results = tenant.sendWithProfiles(
+                List.of(Event.link(SEEN, "cookie:tab", "login:bob"), Event.link(SEEN, "cookie:tab", "login:gone")));
+
+        assertThat(results).map(Result::profileOf).containsExactly("login:bob", "login:gone");
+        assertThat(results)
+                .map(Result::profileId)
+                .containsExactly(idOf(tenant, "login:bob"), null)
+                .doesNotContain(idOf(tenant, "login:amy"));
     }
 
     @Test
