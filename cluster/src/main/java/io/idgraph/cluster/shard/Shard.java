@@ -63,6 +63,7 @@ public final class Shard implements StateMachine {
     private final Fragments.Joiner fragments = new Fragments.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
+    private boolean isLeading;
     private long rewrites;
     private long workAtSnapshot;
 
@@ -76,7 +77,7 @@ public final class Shard implements StateMachine {
         this.id = id;
         this.context = context;
         tally = new TenantTally(sizes);
-        level = new ShardLevel(context.level());
+        level = new ShardLevel(context.level(), () -> context.loop().execute(this::takeOffice));
         this.listener = listener;
         histories = new Histories(context, this::awaitsRecovery, containment::reloadAfter);
         mixedBatches = new MixedBatchRunner(context, tenants::get);
@@ -90,6 +91,11 @@ public final class Shard implements StateMachine {
     /** As of the last entry applied. A tenant's commands may run later than that, so no rule may depend on it. */
     public int level() {
         return level.current();
+    }
+
+    /** A new shard, or one of an earlier release, serves nothing until its log has a level that this release writes. */
+    boolean awaitsFirstRaise() {
+        return level() == Levels.FIRST;
     }
 
     public Group group() {
@@ -294,7 +300,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public boolean needsConfirmations() {
-        return level() >= Levels.SECOND;
+        return !awaitsFirstRaise();
     }
 
     @Override
@@ -416,6 +422,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void leadershipChanged(boolean leading) {
+        isLeading = leading;
         listener.leadershipChanged(this, leading);
         containment.reloadIfDamaged();
     }
@@ -466,6 +473,13 @@ public final class Shard implements StateMachine {
         GroupCalls.requireLeader(group);
         level.raiseIfBehind(Objects.requireNonNull(proposer));
         return proposer;
+    }
+
+    /** For a leader that has had to wait for the first raise. */
+    private void takeOffice() {
+        if (isLeading && isRunning()) {
+            listener.leadershipChanged(this, true);
+        }
     }
 
     private boolean awaitsRecovery(int tenantId) {

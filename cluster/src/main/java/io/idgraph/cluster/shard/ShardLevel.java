@@ -13,10 +13,12 @@ import java.util.List;
  */
 final class ShardLevel {
     private final ClusterLevel ofCluster;
+    private final Runnable onFirstRaise;
     private int level = Levels.FIRST;
     private boolean isRising;
 
-    ShardLevel(ClusterLevel ofCluster) {
+    ShardLevel(ClusterLevel ofCluster, Runnable onFirstRaise) {
+        this.onFirstRaise = onFirstRaise;
         this.ofCluster = ofCluster;
     }
 
@@ -39,7 +41,11 @@ final class ShardLevel {
     /** A release that is too old stops here, before it reads what follows in the log or the checkpoint. */
     void reach(int stored) {
         ofCluster.reach(stored);
+        boolean isFirstRaise = level == Levels.FIRST && stored > level;
         level = Math.max(level, stored);
+        if (isFirstRaise) {
+            onFirstRaise.run();
+        }
     }
 
     /** What a checkpoint begins with. */

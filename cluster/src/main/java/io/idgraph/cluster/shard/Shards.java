@@ -61,7 +61,7 @@ public final class Shards {
             @Override
             public void leadershipChanged(Shard shard, boolean leading) {
                 raiseLevelSoon(shard);
-                onLeadership.accept(shard, leading);
+                onLeadership.accept(shard, leading && !shard.awaitsFirstRaise());
             }
 
             @Override
@@ -106,7 +106,7 @@ public final class Shards {
 
     public @Nullable Shard replicaIfAny(int id) {
         Shard shard = mayAnswer.test(id) ? running.get(id) : null;
-        return shard == null || shard.isClosed() ? null : shard;
+        return shard == null || shard.isClosed() || shard.awaitsFirstRaise() ? null : shard;
     }
 
     /** Null unless a replica here has the tenant and may answer. */

@@ -5,7 +5,7 @@ import io.idgraph.wire.ByteWriter;
 
 /** The cluster levels that a release can run at. journal/cluster-level.md has the steps for adding one. */
 public record Levels(int oldest, int newest) {
-    /** That of release 0.5.0, and of the data of all earlier ones. */
+    /** That of release 0.5.0, and of the data of all earlier ones. Nothing is served or sent at it any more. */
     public static final int FIRST = 1;
 
     /** That of release 0.5.1. */
@@ -14,7 +14,7 @@ public record Levels(int oldest, int newest) {
     /** That of release 0.6.0. {@link Feature} has what it adds. */
     public static final int THIRD = 3;
 
-    public static final Levels OF_THIS_RELEASE = new Levels(FIRST, THIRD);
+    public static final Levels OF_THIS_RELEASE = new Levels(SECOND, THIRD);
 
     public static Levels read(ByteReader in) {
         return new Levels(in.smallVarint(), in.smallVarint());
@@ -26,6 +26,11 @@ public record Levels(int oldest, int newest) {
 
     public boolean contains(int level) {
         return oldest <= level && level <= newest;
+    }
+
+    /** Whether a release can take such data. It raises that of the first level before it serves any. */
+    public boolean opens(int level) {
+        return contains(level) || (level == FIRST && oldest == SECOND);
     }
 
     /** Why a release with these levels cannot run what is at that level, and what to do about it. */

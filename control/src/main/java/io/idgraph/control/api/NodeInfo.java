@@ -47,6 +47,10 @@ public record NodeInfo(
         out.varint(memoryBytes).add(levels::writeTo);
     }
 
+    public NodeInfo with(Levels next) {
+        return new NodeInfo(id, address, url, zone, cores, memoryBytes, loops, next);
+    }
+
     /** One of the loops of this whole node. */
     public NodeInfo loop(int index, int count) {
         return new NodeInfo(

@@ -423,8 +423,14 @@ public final class Catalog {
 
     /** For a restore. It leaps past every version and ID that lost changes may have used, and any earlier copy may follow it. */
     public void beginAgain(int seconds, RandomGenerator random) {
+        boolean isOfFirstLevel = level == Levels.FIRST;
+        // Before the leap, since the first level would not note the version that the census needs.
+        level = Math.max(level, Levels.SECOND);
         apply(Leaps.pastLoss(version, seconds, random));
         skipped.clear();
+        if (isOfFirstLevel) {
+            recent.clear(); // No change tells of the level, so copies must take the whole.
+        }
     }
 
     /** Leaps past changes that may have been lost. */

@@ -37,6 +37,10 @@ final class RecentChanges {
         change.writeTo(block.bytes);
     }
 
+    void clear() {
+        blocks.clear();
+    }
+
     /** How many changes lead from one version to the present one, or -1 if those that are kept do not. */
     int countBetween(long known, long version) {
         if (known >= version) {

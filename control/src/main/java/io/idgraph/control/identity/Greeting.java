@@ -59,6 +59,11 @@ record Greeting(
         return directoryVersion > 0 ? level : Levels.FIRST;
     }
 
+    /** As opposed to a release that only waits to raise it. */
+    boolean runsAtFirstLevel() {
+        return level == Levels.FIRST && levels.contains(level);
+    }
+
     boolean isEmpty() {
         return !isSealed && !cluster.isKnown();
     }

@@ -237,7 +237,7 @@ public final class Identity implements ClusterLevel {
 
     private static int levelOf(ClusterFile file, Levels levels) throws IOException {
         int level = file.cluster().isKnown() ? file.level() : levels.oldest();
-        if (!levels.contains(level)) {
+        if (!levels.opens(level)) {
             throw new IOException(levels.whyNot("the data directory", level));
         }
         return level;

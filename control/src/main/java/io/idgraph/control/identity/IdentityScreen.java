@@ -27,6 +27,10 @@ public final class IdentityScreen implements PeerScreen {
 
     private static final String WRONG_RELEASE = "wrong_release";
 
+    private static final String STOP_ALL =
+            "runs an earlier release at level 1, which this release cannot run beside. Stop all nodes, and then start them all with this release. "
+                    + "To upgrade without a stop, first bring all nodes to 0.5.1 and run idgraph upgrade finalize";
+
     private final Identity identity;
     private final Supplier<Catalog> directory;
     private final Map<String, Levels> levelsOfPeers = new TreeMap<>();
@@ -65,10 +69,13 @@ public final class IdentityScreen implements PeerScreen {
         // Founders of two releases begin at the later one's oldest level.
         boolean areFounding = own.directoryVersion() == 0 && theirs.directoryVersion() == 0;
         int level = Math.max(own.level(), areFounding ? theirs.level() : theirs.provenLevel());
-        if (!theirs.levels().contains(level)) {
+        if (!areFounding && theirs.runsAtFirstLevel() && directory.get().level() == Levels.FIRST) {
+            return new Objection(WRONG_RELEASE, STOP_ALL);
+        }
+        if (!theirs.levels().opens(level)) {
             return new Objection(WRONG_RELEASE, "is refused: " + theirs.levels().whyNot("the cluster", level));
         }
-        if (!own.levels().contains(level)) {
+        if (!own.levels().opens(level)) {
             return new Objection(
                     WRONG_RELEASE, "refuses this node: " + own.levels().whyNot("its cluster", level));
         }

@@ -2,6 +2,7 @@ package io.idgraph.control.leader;
 
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.CatalogImage;
 import io.idgraph.control.catalog.Change;
@@ -74,6 +75,7 @@ public final class Coordinator {
     private final WaitingRequests requests = new WaitingRequests();
 
     private @Nullable CompletableFuture<Void> overtaking;
+    private CompletableFuture<Void> firstRaise = CompletableFuture.completedFuture(null);
     private boolean accountedFor;
     private LeaderRoster roster = LeaderRoster.NONE;
     private long nextRoster = Long.MIN_VALUE;
@@ -118,9 +120,24 @@ public final class Coordinator {
         return group.readBarrier();
     }
 
-    /** Completes once the catalog has everything that earlier leaders committed. Free after the first time. */
+    /** Completes once the catalog has all that earlier leaders committed, and is past the first level. Free after the first time. */
     CompletableFuture<Void> whenCaughtUp() {
-        return caughtUp ? CompletableFuture.completedFuture(null) : barrier().thenRun(() -> caughtUp = true);
+        return caughtUp
+                ? CompletableFuture.completedFuture(null)
+                : barrier().thenCompose(_ -> leaveFirstLevel()).thenRun(() -> caughtUp = true);
+    }
+
+    /** A member that is down must not hold this up, and is let in again only with a release that can follow. */
+    private CompletableFuture<Void> leaveFirstLevel() {
+        if (catalog.level() == Levels.FIRST && firstRaise.isDone()) {
+            var following = new Levels(Levels.SECOND, Levels.SECOND);
+            Stream<Change> older = catalog.nodes().stream()
+                    .filter(node -> !node.isRetired() && !node.info().levels().contains(Levels.SECOND))
+                    .map(node -> new Change.NodeJoined(node.info().with(following), node.incarnation()));
+            firstRaise = commit(Stream.concat(older, Stream.of(new Change.LevelRaised(Levels.SECOND)))
+                    .toList());
+        }
+        return catalog.level() == Levels.FIRST ? firstRaise : CompletableFuture.completedFuture(null);
     }
 
     /**

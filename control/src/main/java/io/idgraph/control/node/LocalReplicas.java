@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.Catalog;
@@ -86,6 +87,11 @@ public final class LocalReplicas {
 
     List<Problem> problems() {
         return DiskProblems.of(replicas);
+    }
+
+    /** Whether the data is of the first level, at which no shard serves. */
+    boolean awaitsFirstRaise() {
+        return copy.catalog().version() > 0 && copy.catalog().level() == Levels.FIRST;
     }
 
     boolean isLoading() {

@@ -89,6 +89,9 @@ public final class Readiness implements NodeHealth {
     }
 
     private @Nullable String findObstacle(LocalReplicas replicas) {
+        if (replicas.awaitsFirstRaise()) {
+            return "the data is of an earlier release, and waits until most of the control group runs this one. Stop all nodes of the earlier release, and start them with this one";
+        }
         if (!warm) {
             boolean joined = heartbeats.hasJoined() && clock.hasReadings();
             if (!joined || replicas.isLoading()) {

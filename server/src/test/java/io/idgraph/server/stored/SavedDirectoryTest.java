@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.NodeSettings;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.server.NodeProcess;
 import io.idgraph.server.TestClient;
@@ -50,15 +51,17 @@ class SavedDirectoryTest {
             TestClient admin = cluster.admin();
             JsonNode answers = facts.get("answers");
             assertThat(answers.findValues("redirected_from")).isNotEmpty();
-            boolean isOfCurrentEdition = archive.getFileName().toString().startsWith("0.5.");
+            String name = archive.getFileName().toString();
+            boolean isOfFirstLevel = name.compareTo("0.5.1") < 0 || name.contains("level-1");
+            assertThat(admin.get("/v1/cluster").ok().get("level").asInt()).isEqualTo(Levels.SECOND);
             Map<String, Upgrade> upgrades = new HashMap<>();
             answers.forEachEntry((path, saved) -> {
                 String tenant = path.replaceFirst("^(/v1/tenants/[^/]+).*", "$1");
                 Upgrade upgrade = upgrades.computeIfAbsent(
                         tenant,
-                        _ -> isOfCurrentEdition
-                                ? Upgrade.none(answers.get(tenant))
-                                : Upgrade.await(admin, tenant, answers.get(tenant)));
+                        _ -> isOfFirstLevel
+                                ? Upgrade.await(admin, tenant, answers.get(tenant))
+                                : Upgrade.none(answers.get(tenant)));
                 assertThat(Answers.shapedLike(saved, upgrade.takenOutOf(Answers.ask(admin, path))))
                         .as(path)
                         .isEqualTo(saved);
@@ -131,7 +134,7 @@ class SavedDirectoryTest {
         }
     }
 
-    private static void checkKeys(TestCluster cluster, JsonNode facts) {
+    static void checkKeys(TestCluster cluster, JsonNode facts) {
         assertThat(List.of(facts.get("keys").size(), facts.get("revoked_keys").size()))
                 .containsExactly(6, 2);
         facts.get("keys")
@@ -144,6 +147,14 @@ class SavedDirectoryTest {
 
     static Path unpack(Path archive) throws IOException {
         Path directory = Files.createTempDirectory("idgraph-saved");
+        unzip(archive, directory);
+        for (String node : List.of("node-0", "node-1", "node-2")) {
+            NodeProcess.markRestored(directory.resolve(node), new RestoreMark("saved", true, 0));
+        }
+        return directory;
+    }
+
+    static void unzip(Path archive, Path directory) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(archive);
                 Stream<Path> packed = Files.walk(zip.getPath("/"))) {
             for (Path file : packed.filter(Files::isRegularFile).toList()) {
@@ -152,9 +163,5 @@ class SavedDirectoryTest {
                 Files.copy(file, target);
             }
         }
-        for (String node : List.of("node-0", "node-1", "node-2")) {
-            NodeProcess.markRestored(directory.resolve(node), new RestoreMark("saved", true, 0));
-        }
-        return directory;
     }
 }

@@ -36,7 +36,7 @@ record Upgrade(JsonNode savedPosition, long position) {
         return new Upgrade(end, entry.get("position").asLong());
     }
 
-    /** For a tenant that was saved under the current edition, whose log must not grow. */
+    /** For a tenant that was saved at a level that this release runs at, whose log must not grow. */
     static Upgrade none(JsonNode saved) {
         return new Upgrade(saved.get("position"), -1);
     }
@@ -51,6 +51,10 @@ record Upgrade(JsonNode savedPosition, long position) {
             if (head.path(field).asLong() == position) {
                 head.set(field, savedPosition);
             }
+        }
+        String ofCursor = "c" + position + "-";
+        if (head.path("cursor").asText().startsWith(ofCursor)) {
+            head.put("cursor", head.get("cursor").asText().replace(ofCursor, "c" + savedPosition + "-"));
         }
         return answer;
     }
