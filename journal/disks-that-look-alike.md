@@ -36,6 +36,6 @@ nodes would pass `WrongEntryTest.aBitThatFlipsBeforeTheProposalIsNotSaved`, but 
 |---|---|
 | Unmarked snapshots, a false word, false syncs, a crash beside a dead node | They stand. In each, only an absent node or an archive knows of *x* |
 | Memory goes back | It stands. C has no record of B's clock from after it stopped, and a note's file times go back with the memory. So does a return to a volume whose clone ran before a reboot |
-| A witness still runs, three stop in turn | The histories are alike, but only the parting word makes them so. Without it both cases go, and every clean reboot beside a dead node waits. They are a choice, and not a limit |
+| A witness still runs, three stop in turn | The histories are alike, but only the parting word makes them so. Without it both cases go, and every clean reboot beside a dead node waits. They are a choice, and not a limit, and 0.6.0 [has no parting word](parting-word.md#removal) |
 | A second process | It stands if all peers have met the second. The test's peers met different ones, and could tell each other. That stall ends when one process claims again, and no quicker way was tried |
 | A flipped bit | It stands for the bug, as no client sends a checksum. The test's flip comes later, and could be caught |

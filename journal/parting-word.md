@@ -1,5 +1,7 @@
 # The parting word
 
+0.5.0 and 0.5.1 had it. [Its removal](#removal) is at the end.
+
 ## Problem
 
 With A dead, a rebooted B [waited for A or for `vouch`](bugs/reboot-stops-degraded-shard.md), since its disk might be a snapshot. A new container counted as a reboot too.
@@ -7,7 +9,7 @@ So one dead machine turned a routine rollout into an outage.
 
 ## Choice
 
-A stop that is planned can prepare its proof. [Design](../docs/design.md#disks-that-roll-back) has the rule. It rests on two facts:
+A stop that is planned can prepare its proof. B gets a random word from the third member C, its witness, and saves it. C accepts it once, as proof of B's disk. That rests on two facts:
 
 1. B saves the word after its last promise, so any disk with the word has them all.
 2. B promises nothing more until C has erased the word, so a C that still has it shows that no later disk of B exists.
@@ -64,3 +66,21 @@ Words admitted 10 replicas in the first 130 seeds. A planted witness that keeps 
 planned stop before the cut. Its old steps are in `PartingWordTest.aCrashWaitsForAnOperator`, which requires the wait.
 
 Since 0.5.1 the witness [keeps the word only in memory](bugs/given-up-witness-admits-snapshot.md).
+
+## Removal
+
+The word made the witness a judge that nobody could recall. A witness that was named as gone, but was only cut off, admitted a snapshot from the stop, and the two lost three acknowledged writes
+(`UnseenRollbackTest.orOneWhoWasNamedAsGoneAndStillRuns`). It also made the first two of three nodes that stopped in turn wait for the last (`SecondFaultTest`). Four patches had come before,
+and [both histories look alike](disks-that-look-alike.md) to any rule that keeps the word. So 0.6.0 gives none, and both tests pass.
+
+The price is the problem at the top of this page: a clean reboot beside a dead node or a failed disk waits for `vouch`, as a crash does. A restart of the process does not, since the note proves the disk.
+That is a stall which names its cure, in place of a silent loss.
+
+| What 0.5.1 may still do | What 0.6.0 does | Instead |
+|---|---|---|
+| Ask for a word as it stops | Answers that there is none | Silence is as safe, but holds the stop up for two seconds |
+| Offer the word to a roll call | Ignores it | Accepting it would spare one `vouch` in an upgrade beside a dead node, but lets the same snapshot in |
+| Leave a word on the disk | Keeps only the witness's name, and promises nothing until that node has answered once | Dropping the name is unsafe while the witness may run 0.5.1 and the node may go back to it |
+| Say in a roll call that it is a witness | A reopening still needs its pledge | |
+
+The first, second and fourth can go with level 2. `PlannedStopTest` has a case for each of the four.

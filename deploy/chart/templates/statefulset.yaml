@@ -17,7 +17,7 @@ spec:
       labels: {{- include "idgraph.labels" . | nindent 8 }}
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
-      # A node takes up to 35 seconds after the delay, and leaves its parting word last.
+      # A node takes up to 35 seconds after the delay.
       terminationGracePeriodSeconds: {{ add .Values.stopDelaySeconds 55 }}
       automountServiceAccountToken: false
       enableServiceLinks: false

@@ -71,16 +71,15 @@ test("five nodes do without a witness, and without a new shard's founder", async
     }
     assert.fail("no home stayed in place beyond the control group");
   };
-  /** The dead replica returns when the witness has gone. */
-  const loseWitness = async (...options: string[]) => {
+  /** The dead replica returns when the witness, which alone saw the last writes too, has gone. */
+  const loseWitness = async () => {
     const { tenant, laggard, node, witness } = await rebootBesideDeadReplica();
     await nodes.kill(witness);
     nodes.launch(laggard);
-    nodes.launch(node, options);
+    nodes.launch(node);
     await eventually("the stall to be listed", async () =>
-      (await nodes.operate(node, "status")).stdout.includes("left a parting word"),
+      (await nodes.operate(node, "status")).stdout.includes(`idgraph vouch node-${node}`),
     );
-    assert.equal((await nodes.operate(node, "vouch", `node-${node}`, `node-${laggard}`)).code, 1);
     assert.equal((await send(`${nodes.url(node)}/v1/tenants/${tenant}`, nodes.key)).status, 503);
     return { node, witness };
   };
@@ -97,14 +96,19 @@ test("five nodes do without a witness, and without a new shard's founder", async
     return Math.max(...ids) - Math.min(...ids) >= ids.length;
   };
 
-  await trial.step("no word ends the wait for a witness, but its return on an empty disk does", async () => {
+  await trial.step("vouch ends the wait for a witness, with no loss", async () => {
+    const { node } = await loseWitness();
+    await succeeded(nodes.operate(node, "vouch", `node-${node}`));
+    await awaitWrites();
+    await nodes.up();
+  });
+  await trial.step("so does its return on an empty disk", async () => {
     const { witness } = await loseWitness();
     await rm(nodes.data(witness), { recursive: true });
     await nodes.up();
   });
   await trial.step("a witness is named as gone, with no loss, and later returns", async () => {
-    // Only now, since a node that runs with this option leaves no word at its next stop.
-    const { node, witness } = await loseWitness("--trust-disk");
+    const { node, witness } = await loseWitness();
     nodes.setbacks.push(performance.now());
     context.diagnostic(await succeeded(nodes.operate(node, "accept-loss", "--gone", `node-${witness}`, "--yes")));
     await awaitWrites();

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually } from "./http.js";
 import { assertRefusal, snapshot, upWithout } from "./nodes/faults.js";
-import { Nodes } from "./nodes/nodes.js";
+import { Nodes, succeeded } from "./nodes/nodes.js";
 import { crowd, villages } from "./record/traffic.js";
 import { Trial } from "./trial.js";
 
@@ -32,7 +32,7 @@ test("three nodes through reboots and snapshots", async (context) => {
   await trial.step("two restarted processes serve without the third", () =>
     upWithout(nodes, 2, () => nodes.kill(0, 1), awaitWrites),
   );
-  await trial.step("a planned reboot serves beside an absent node, and a snapshot of that stop does not", async () => {
+  await trial.step("a planned reboot beside an absent node waits for vouch, as does a snapshot of that stop", async () => {
     const node = await nodes.leaderOf("spread");
     const [witness, absent] = [(node + 1) % 3, (node + 2) % 3];
     let started: Promise<void> | undefined;
@@ -41,9 +41,11 @@ test("three nodes through reboots and snapshots", async (context) => {
       await nodes.reboot("SIGTERM", [node]);
       const restore = await snapshot(nodes, node, "old, rolled back", false);
       const interrupted = nodes.up().catch(() => {});
+      await sleep(10_000);
+      await assertRefusal(nodes, [node, witness]);
+      await succeeded(nodes.operate(witness, "vouch", `node-${node}`));
       await awaitWrites();
       await awaitWrites();
-      assert.ok((await nodes.metric(node, "idgraph_parting_words_used_total")) > 0);
       await nodes.crashMachines(node);
       await interrupted;
       await restore();

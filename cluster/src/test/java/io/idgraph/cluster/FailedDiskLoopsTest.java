@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.LoopIds;
-import io.idgraph.rpc.Futures;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,16 +28,16 @@ class FailedDiskLoopsTest {
     }
 
     @Test
-    void aCleanRebootBesideItStopsNoIdleShard() {
+    void aRebootBesideItStopsNoIdleShardOnceItIsVouchedFor() {
         failDiskAmong(3);
 
         loopsOf("n1").forEach(loop -> loop.replicas().retire());
         cluster.world.runFor(500);
-        loopsOf("n1").forEach(loop -> Futures.detach(loop.replicas().part()));
-        cluster.world.runFor(1_000);
         cluster.world.machine("n1").losePower();
         cluster.start("n1");
-        cluster.world.runFor(30_000);
+        cluster.world.runFor(10_000);
+        cluster.world.await(cluster.administration("n0").vouch(List.of("n1")), CALL_MILLIS);
+        cluster.world.runFor(20_000);
 
         assertThat(tenants).allMatch(tenant -> cluster.failureOf("n0", service -> service.describe(tenant)) == null);
     }

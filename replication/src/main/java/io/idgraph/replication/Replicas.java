@@ -96,15 +96,6 @@ public interface Replicas {
      */
     void retire();
 
-    /**
-     * The last step of a planned stop. Each replica whose group has a dead voter stops, and saves a parting word by which
-     * the third voter will know its disk after a reboot. The result waits for those voters, so give it a time limit.
-     */
-    CompletableFuture<Void> part();
-
-    /** How many replicas have been admitted by their parting words. Any thread, roughly. */
-    long returnsByWord();
-
     /** False while the disk is too full or failing to take writes. */
     boolean canWrite();
 

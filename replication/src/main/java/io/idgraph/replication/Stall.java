@@ -29,7 +29,7 @@ public record Stall(
         NO_COPY,
         /** The nodes are marked as restored, and wait for those that are absent, or else for a third one. */
         RESTORE_WAITS,
-        /** A majority is here, but the unproven one has left its parting word with a node that is not. */
+        /** A majority is here, but the unproven one has left a parting word, under release 0.5.1, with a node that is not. */
         ABSENT_WITNESS
     }
 

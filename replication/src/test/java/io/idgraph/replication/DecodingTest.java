@@ -141,7 +141,7 @@ class DecodingTest {
     private static Map<String, byte[]> sampleMessages() {
         Map<String, byte[]> samples = new TreeMap<>();
         TestCluster cluster = new TestCluster(1, 4, 1, ReplicationSettings.tiny());
-        cluster.world.network().setFilter(sent -> {
+        cluster.filter(sent -> {
             Message message = Envelope.decode(sent.bytes()).message();
             samples.merge(message.getClass().getSimpleName(), sent.bytes(), (a, b) -> a.length < b.length ? b : a);
             return true;
@@ -162,7 +162,7 @@ class DecodingTest {
         cluster.awaitAgreement();
         cluster.machine("d").kill();
         cluster.world.runFor(6_000);
-        cluster.stop("b");
+        cluster.sendAs("d", "c", new Message.WordRequest(1, List.of("b", "c", "d")));
         return samples;
     }
 }

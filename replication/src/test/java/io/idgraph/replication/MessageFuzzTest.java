@@ -63,7 +63,7 @@ class MessageFuzzTest {
         List<RuntimeException> stops = new ArrayList<>();
         cluster.world.onTaskFailure((_, failure) -> stops.add(failure));
         boolean[] damaged = {false};
-        cluster.world.network().setFilter(sent -> {
+        cluster.filter(sent -> {
             if (damaged[0] || !isOfKind(Envelope.decode(sent.bytes()).message(), kind) || random.nextInt(3) > 0) {
                 return true;
             }
@@ -98,6 +98,8 @@ class MessageFuzzTest {
         cluster.awaitAgreement();
         cluster.machine("d").kill();
         cluster.world.runFor(6_000);
+        cluster.sendAs("d", "c", new Message.WordRequest(1, List.of("b", "c", "d")));
+        cluster.sendAs("d", "c", new Message.Word(1, 2));
         cluster.stop("b");
         cluster.start("b");
         cluster.write(1);

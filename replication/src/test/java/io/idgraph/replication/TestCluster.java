@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -186,7 +187,6 @@ final class TestCluster {
     void stop(String node) {
         host(node).retire();
         world.runFor(250);
-        world.await(host(node).part(), 2_000);
         machine(node).kill();
     }
 
@@ -415,10 +415,14 @@ final class TestCluster {
 
     /** Drops the messages that match, given their receiver. */
     void drop(BiPredicate<String, Message> unwanted) {
+        filter(sent -> !unwanted.test(sent.to(), Envelope.decode(sent.bytes()).message()));
+    }
+
+    /** Drops the messages that do not match, and may change their bytes. */
+    void filter(Predicate<io.idgraph.simulated.Message> passes) {
         world.network().setFilter(sent -> {
-            Envelope envelope = Envelope.decode(sent.bytes());
-            runs.put(sent.from(), envelope.run());
-            return !unwanted.test(sent.to(), envelope.message());
+            runs.put(sent.from(), Envelope.decode(sent.bytes()).run());
+            return passes.test(sent);
         });
     }
 

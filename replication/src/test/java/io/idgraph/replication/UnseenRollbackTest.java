@@ -92,8 +92,8 @@ class UnseenRollbackTest {
     }
 
     @Test
-    void norASnapshotThatMeetsAWitnessWhoWasNamedAsGone() {
-        Drive.Image parted = stopBWithCAsWitness();
+    void norASnapshotOfAStopThatMeetsANodeWhoWasNamedAsGone() {
+        Drive.Image stopped = stopBBesideDeadA();
         cluster.machine("c").kill();
         List.of("a", "b").forEach(cluster::start);
         cluster.world.runFor(20_000);
@@ -101,7 +101,7 @@ class UnseenRollbackTest {
         writeAndKillAll();
 
         cluster.unawareOfLosses.addAll(List.of("b", "c"));
-        cluster.rebootOnSnapshot("b", parted);
+        cluster.rebootOnSnapshot("b", stopped);
         cluster.start("c");
 
         assertWaitsOrHasEveryWrite();
@@ -109,22 +109,21 @@ class UnseenRollbackTest {
 
     @Test
     void orOneWhoWasReplaced() {
-        Drive.Image parted = stopBWithCAsWitness();
-        Runnable bringBackWitness = snapshotWithMemory("c");
+        Drive.Image stopped = stopBBesideDeadA();
+        Runnable bringBackC = snapshotWithMemory("c");
         cluster.drive("c").wipe();
         ABC.forEach(cluster::start);
         writeAndKillAll();
 
-        cluster.rebootOnSnapshot("b", parted);
-        bringBackWitness.run();
+        cluster.rebootOnSnapshot("b", stopped);
+        bringBackC.run();
 
         assertWaitsOrHasEveryWrite();
     }
 
     @Test
-    @ExpectedToFail(value = "nothing can tell the witness that it was given up", withExceptions = LostWrites.class)
     void orOneWhoWasNamedAsGoneAndStillRuns() {
-        Drive.Image parted = stopBWithCAsWitness();
+        Drive.Image stopped = stopBBesideDeadA();
         cluster.world.network().isolate(List.of("c"));
         cluster.unawareOfLosses.add("c");
         List.of("a", "b").forEach(cluster::start);
@@ -134,7 +133,7 @@ class UnseenRollbackTest {
         cluster.machine("a").kill();
 
         cluster.unawareOfLosses.add("b");
-        cluster.rebootOnSnapshot("b", parted);
+        cluster.rebootOnSnapshot("b", stopped);
         cluster.world.network().heal();
 
         assertWaitsOrHasEveryWrite();
@@ -235,7 +234,7 @@ class UnseenRollbackTest {
         writeAndKillAll();
     }
 
-    private Drive.Image stopBWithCAsWitness() {
+    private Drive.Image stopBBesideDeadA() {
         cluster.machine("a").kill();
         cluster.world.runFor(6_000);
         cluster.stop("b");

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +31,6 @@ final class Drain {
 
     /** An export that another node serves may draw on this one's memory. Supervisors commonly allow 30 seconds in all. */
     private static final Duration EXPORTS = Duration.ofSeconds(25);
-
-    /** It takes a round trip and three syncs, unless a witness has just failed. */
-    private static final Duration PARTING = Duration.ofSeconds(2);
 
     private final List<NodeLoop> loops;
     private final HttpListener listener;
@@ -59,16 +55,6 @@ final class Drain {
         await(LAST_ANSWERS, () -> isQuiet() && listener.requestsInFlight() == 0);
         await(EXPORTS.minusNanos(System.nanoTime() - stoppedNanos), () -> !holdsOnAny(Node::holdsExports));
         await(QUIET, () -> listener.requestsInFlight() == 0); // An export's last line.
-        part();
-    }
-
-    private void part() {
-        List<CompletableFuture<Void>> partings = loops.stream()
-                .map(loop -> CompletableFuture.supplyAsync(
-                                () -> loop.node().replicas().part(), loop.loop())
-                        .thenCompose(Function.identity()))
-                .toList();
-        await(PARTING, () -> partings.stream().allMatch(CompletableFuture::isDone));
     }
 
     private boolean isQuiet() {

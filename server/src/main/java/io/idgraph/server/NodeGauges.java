@@ -93,10 +93,6 @@ final class NodeGauges {
                 "idgraph.parts.joined",
                 "Parts of requests that ran with an earlier one of their tenant",
                 node::joinedParts);
-        metrics.counter(
-                "idgraph.parting.words.used",
-                "Replicas that were admitted by a parting word",
-                node.replicas()::returnsByWord);
         var epochs = node.epochCounts();
         metrics.counter("idgraph.epochs", "Epochs of events that this node has drafted", epochs::epochs);
         metrics.counter("idgraph.epochs.gathered", "Those whose writes waited for a tick", epochs::gathered);

@@ -4,7 +4,6 @@ import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.model.PartingWord;
 import io.idgraph.replication.model.ReplicaState;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteReader;
@@ -29,11 +28,8 @@ public final class GroupStore {
     private Trust trust = Trust.NEW;
     private @Nullable CommitPoint removal;
     private CommitPoint settled = CommitPoint.NONE;
-    private @Nullable PartingWord ownWord;
-    private @Nullable PartingWord witnessedWord;
-    private int witnessedTerm;
+    private @Nullable String witness;
 
-    private boolean hasWitnessAnswered;
     private boolean saved;
     private long commitIndex;
     private long recordedCommit;
@@ -66,53 +62,21 @@ public final class GroupStore {
     }
 
     public Trust trust() {
-        return trust == Trust.PROVEN && ownWord != null ? Trust.UNPROVEN : trust;
-    }
-
-    /** The word that this replica saved when it stopped, if it has not counted since. */
-    public @Nullable PartingWord ownWord() {
-        return trust.isForgetful() ? null : ownWord;
-    }
-
-    /** The peer that may still have this replica's word, and would so admit a snapshot from the stop. */
-    public @Nullable String awaitedWitness() {
-        PartingWord word = ownWord();
-        return word == null || hasWitnessAnswered ? null : word.peer();
-    }
-
-    /** The witness erases its copy before it answers a roll call. This one stays, since it may yet be told the word. */
-    public void witnessAnswered() {
-        hasWitnessAnswered = true;
-    }
-
-    /** Whether the note proves the disk, though it has left a word. */
-    public boolean isProvenButForWord() {
-        return trust == Trust.PROVEN && ownWord != null;
+        return trust == Trust.PROVEN && witness != null ? Trust.UNPROVEN : trust;
     }
 
     /**
-     * The word of a peer that has stopped. Only a replica that has been proven ever since has one. It is never saved,
-     * since the others may give up a witness that is down, and go on without it.
+     * The peer with which a planned stop of release 0.5.1 or 0.5.0 left a parting word. If that peer still runs such a
+     * release, it would admit a snapshot from the stop by the word, so this replica must promise nothing yet.
      */
-    public @Nullable PartingWord witnessedWord() {
-        return witnessedWord;
+    public @Nullable String awaitedWitness() {
+        return trust.isForgetful() ? null : witness;
     }
 
-    /** Gives up the proof for a word. */
-    public void part(PartingWord word) {
-        ownWord = word;
-        hasWitnessAnswered = false;
-        witnessedWord = null;
+    /** A witness erases the word before it answers a roll call. */
+    public void witnessAnswered() {
+        witness = null;
         save();
-    }
-
-    public void witness(PartingWord word) {
-        witnessedWord = word;
-        witnessedTerm = term;
-    }
-
-    public void eraseWitnessedWord() {
-        witnessedWord = null;
     }
 
     /** A recent committed position that is on record. Raft restarts from here, whatever the checkpoints do. */
@@ -162,15 +126,7 @@ public final class GroupStore {
                 ? new ReplicaState(
                         term, removal.entry(), removal.members(), removal, trust(), false, false, false, null)
                 : new ReplicaState(
-                        term,
-                        log.last(),
-                        members(),
-                        committed(),
-                        trust(),
-                        isWhole,
-                        isLeader,
-                        witnessedWord != null,
-                        awaitedWitness());
+                        term, log.last(), members(), committed(), trust(), isWhole, isLeader, false, awaitedWitness());
     }
 
     /** Gives every founder the same first entry. */
@@ -213,9 +169,6 @@ public final class GroupStore {
     }
 
     public void append(StoredEntry entry) {
-        if (witnessedWord != null && (entry.id().term() > witnessedTerm || changesVoters(entry))) {
-            eraseWitnessedWord(); // Other voters, or an operator, may admit its owner without asking here.
-        }
         log.add(entry);
         shared.append(RecordKind.ENTRY, id, entry);
     }
@@ -292,7 +245,6 @@ public final class GroupStore {
     void distrust(Trust level) {
         if (level.isWorseThan(trust)) {
             trust = level;
-            witnessedWord = null;
             save();
         }
     }
@@ -300,8 +252,7 @@ public final class GroupStore {
     /** For a restored cluster, to which nothing was promised. */
     public void voidPromises() {
         trust = Trust.UNPROVEN;
-        ownWord = null;
-        witnessedWord = null;
+        witness = null;
         removal = null;
         save();
     }
@@ -309,7 +260,7 @@ public final class GroupStore {
     /** Lets the replica count again. It may have voted in its term and forgotten, so it votes for nobody else in it. */
     public void prove(String self) {
         trust = Trust.PROVEN;
-        ownWord = null;
+        witness = null;
         removal = null;
         vote(term, self);
     }
@@ -353,20 +304,24 @@ public final class GroupStore {
         out.constant(RecordKind.GROUP).i32(id).varint(term).optionalString(votedFor);
         settled.write(out).constant(trust).optional(removal, CommitPoint::write);
         writeCommit(out);
-        if (ownWord != null) {
-            out.constant(RecordKind.WORDS)
-                    .i32(id)
-                    .optional(ownWord, PartingWord::write)
-                    .optional(null, PartingWord::write)
-                    .varint(0);
+        if (witness != null) {
+            // No word and no witnessed word, in the form that release 0.5.1 reads.
+            out.constant(RecordKind.WORDS).i32(id);
+            out.bool(true).string(witness).i64(0).bool(false).varint(0);
         }
     }
 
     void readWords(ByteReader in) {
-        ownWord = in.optional(PartingWord::read);
+        witness = in.optional(GroupStore::readPeerOfWord);
         // Release 0.5.0 also saved a witness's word and term.
-        in.optional(PartingWord::read);
+        in.optional(GroupStore::readPeerOfWord);
         in.smallVarint();
+    }
+
+    private static String readPeerOfWord(ByteReader in) {
+        String peer = in.string();
+        in.i64();
+        return peer;
     }
 
     void readCommit(ByteReader in) {
@@ -411,8 +366,7 @@ public final class GroupStore {
         this.settled = settled;
         this.trust = trust;
         this.removal = removal;
-        ownWord = null;
-        witnessedWord = null;
+        witness = null;
         saved = true;
     }
 
@@ -443,13 +397,7 @@ public final class GroupStore {
                 : Objects.requireNonNull(change.members());
     }
 
-    private boolean changesVoters(StoredEntry entry) {
-        Membership next = entry.members();
-        return next != null && !next.voters().equals(members().voters());
-    }
-
     private void clearLog() {
-        eraseWitnessedWord(); // The entries that are skipped may change the voters.
         log.clear(hasLog() ? settled.entry() : EntryId.NONE);
         evictedIndex = 0;
         log.last().write(shared.record().constant(RecordKind.CLEAR).i32(id));

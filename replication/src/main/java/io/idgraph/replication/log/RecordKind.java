@@ -19,7 +19,7 @@ enum RecordKind {
     PEER_RUN,
     /** How far one group was known to be committed. Only a reopening goes by it. */
     COMMIT,
-    /** A group's parting words. It follows each {@link #GROUP} record while there are any. */
+    /** Follows each {@link #GROUP} record while it has an {@linkplain GroupStore#awaitedWitness awaited witness}. */
     WORDS,
     /** Since level 2. An entry that the log has already. It counts only once a {@link #COPY_ENDS} follows. */
     COPY,

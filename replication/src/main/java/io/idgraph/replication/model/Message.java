@@ -110,11 +110,15 @@ public sealed interface Message {
     /** The answer. Its nonce is that of the roll call which the reopening may release. */
     record Pledge(int term, boolean granted, long nonce) implements Message {}
 
-    /** Asks for a {@link PartingWord}, for a replica that is about to stop and knows of these voters. */
+    /** Release 0.5.1 asks for a parting word as it stops beside a dead voter, and waits two seconds for an answer. */
     record WordRequest(long nonce, List<String> voters) implements Message {}
 
-    /** A witness's word, if any: for a request when it is drawn, and for a roll call when it is used up. */
-    record Word(long nonce, long value) implements Message {}
+    /** The answer. A witness of that release also sends it to a roll call, as a proof that no later one accepts. */
+    record Word(long nonce, long value) implements Message {
+        public static Word refusing(WordRequest request) {
+            return new Word(request.nonce(), 0);
+        }
+    }
 
     /** Says nothing but the sender's {@link Run}, to a peer that may hear nothing else from it. */
     record Progress() implements Message {}

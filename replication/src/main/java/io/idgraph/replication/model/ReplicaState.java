@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param last the end of its log, or the entry that removed it
  * @param members the members as of {@code last}, which may not be committed yet
  * @param isWhole it can build its state machine up to {@code last} without help
- * @param isWitness it keeps a peer's parting word
- * @param awaitedWitness the peer that may still keep this one's parting word
+ * @param isWitness it runs release 0.5.1, and keeps a peer's parting word
+ * @param awaitedWitness the peer that may still keep a parting word from this one's stop under that release
  */
 public record ReplicaState(
         int term,

@@ -8,7 +8,6 @@ public final class Availability {
     private final Map<String, Integer> bequests = new HashMap<>();
     private boolean isLoading = true;
     private boolean isRetiring;
-    private long returnsByWord;
 
     public boolean isLoading() {
         return isLoading;
@@ -24,14 +23,6 @@ public final class Availability {
 
     public void retire() {
         isRetiring = true;
-    }
-
-    public void countReturnByWord() {
-        returnsByWord++;
-    }
-
-    public long returnsByWord() {
-        return returnsByWord;
     }
 
     /** How many groups it has offered to this peer since it began to retire. */

@@ -10,8 +10,6 @@ import io.idgraph.replication.model.Message.Call;
 import io.idgraph.replication.model.Message.Pledge;
 import io.idgraph.replication.model.Message.PledgeRequest;
 import io.idgraph.replication.model.Message.Pulled;
-import io.idgraph.replication.model.Message.Word;
-import io.idgraph.replication.model.PartingWord;
 import io.idgraph.replication.model.ReplicaState;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
@@ -25,9 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The rule for disks that may have gone back. A replica that is not {@linkplain Trust#PROVEN proven} runs no Raft, so
  * it counts for no vote, commit or leadership check and serves no read, until its roll call is complete, it has taken
- * the highest term, and it has synced the best log. No timeout ends that, and only a {@linkplain Parting
- * parting word} or an operator spares it. Meanwhile it answers roll calls and serves
- * copies, so replicas that all rebooted reopen together.
+ * the highest term, and it has synced the best log. No timeout ends that, and only an operator spares it. Meanwhile it answers
+ * roll calls and serves copies, so replicas that all rebooted reopen together.
  *
  * <p>A proven replica calls the roll only when no leader speaks to it, to learn whether it was removed. Any roll call
  * also goes to where the nodes' {@linkplain Hint hints} have the group, since its old members may all be gone.
@@ -42,7 +39,6 @@ public final class Readmission {
     private final GroupStore store;
     private final RecoveryOwner owner;
     private final LeaderContact contact = new LeaderContact();
-    private final Parting parting;
 
     /** Those of the last reopening that was finished here. */
     private @Nullable Pledges pledges;
@@ -59,14 +55,6 @@ public final class Readmission {
         this.store = store;
         this.owner = owner;
         this.rollCall = new RollCall(context, store.id());
-        this.parting = new Parting(context, store, () -> {
-            owner.stopRaft();
-            reset();
-        });
-    }
-
-    public Parting parting() {
-        return parting;
     }
 
     /** Called at a start, and whenever the replica has lost something. Answers to earlier calls no longer count. */
@@ -86,9 +74,7 @@ public final class Readmission {
         long lately = context.now() - context.settings().silenceMillis();
         if (!awaitedInDoubt().isEmpty() && presentSince(lately).isWhole()) {
             isSparedOutsiders = true; // The doubt stays, so that a false word repeats no ID.
-        } else if (takesOperatorsWord()
-                && !parting.isUnderWay()
-                && rollCall.roster(state()).members().contains(context.self())) {
+        } else if (takesOperatorsWord() && rollCall.roster(state()).members().contains(context.self())) {
             LOG.warn("Group {} takes this node in on an operator's word", store.id());
             admit();
         }
@@ -119,7 +105,6 @@ public final class Readmission {
             LOG.info("Group {} never opened, and has been given up", store.id());
             giveUpLog();
         }
-        parting.heartbeat();
         boolean wasWanted = isWanted();
         contact.heartbeat(owner.isRaftLeader());
         if (!isWanted()) {
@@ -145,7 +130,6 @@ public final class Readmission {
         if (context.store().log().isFailing()) {
             return;
         }
-        parting.called(node, call.nonce());
         ReplicaState own = state();
         ReplicaState caller = call.caller();
         boolean releases = pledges != null && pledges.includes(node, call.nonce());
@@ -187,23 +171,11 @@ public final class Readmission {
         }
         if (store.hasLog() && isLonely() && showsRemoval(other)) {
             dismiss(other.committed());
-        } else if (isFromWitness
-                && (store.isProvenButForWord() || context.settings().trustsDisk())) {
+        } else if (isFromWitness && (isProven() || context.settings().trustsDisk())) {
             admit();
         } else if (!isProven()) {
             store.learnTerm(other.term());
             advance();
-        }
-    }
-
-    /** A disk with the word that its witness still had has forgotten nothing, so it needs no other member's answer. */
-    public void told(String node, Word word) {
-        if (word.nonce() != rollCall.nonce()) {
-            parting.given(node, word);
-        } else if (new PartingWord(node, word.value()).equals(store.ownWord())) {
-            LOG.info("Group {} knows this node's disk by its parting word", store.id());
-            context.availability().countReturnByWord();
-            admit();
         }
     }
 
@@ -281,10 +253,8 @@ public final class Readmission {
     }
 
     private void call() {
-        if (!parting.isUnderWay()) {
-            rollCall.call(state());
-            advance();
-        }
+        rollCall.call(state());
+        advance();
     }
 
     private void invitedBy(String node) {

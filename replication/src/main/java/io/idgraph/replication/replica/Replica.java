@@ -17,7 +17,6 @@ import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.raft.RaftOwner;
 import io.idgraph.replication.recovery.LogCopy;
-import io.idgraph.replication.recovery.Parting;
 import io.idgraph.replication.recovery.Readmission;
 import io.idgraph.replication.recovery.RecoveryOwner;
 import io.idgraph.replication.recovery.Rescue;
@@ -90,10 +89,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     Restarting restarting() {
         return restarting;
-    }
-
-    Parting parting() {
-        return admission.parting();
     }
 
     boolean mayAnswer() {
@@ -221,8 +216,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                 admission.called(from, m);
             }
             case Message.Answer m -> admission.answered(from, m);
-            case Message.WordRequest m -> parting().requested(from, m);
-            case Message.Word m -> admission.told(from, m);
+            case Message.WordRequest m -> send(from, Message.Word.refusing(m));
+            case Message.Word _ -> {}
             case Message.Reopening _ -> admission.heardOfReopening(from);
             case Message.PledgeRequest m -> admission.pledge(from, m);
             case Message.Pledge m -> rescue.pledged(from, m);

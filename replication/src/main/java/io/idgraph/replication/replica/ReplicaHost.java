@@ -238,19 +238,6 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public CompletableFuture<Void> part() {
-        context.availability().retire();
-        return CompletableFuture.allOf(all().stream()
-                .map(replica -> replica.parting().begin(replica.leader()))
-                .toArray(CompletableFuture<?>[]::new));
-    }
-
-    @Override
-    public long returnsByWord() {
-        return context.availability().returnsByWord();
-    }
-
-    @Override
     public boolean isShortOfSpace() {
         return self != null && store.free().isShort();
     }
@@ -283,10 +270,6 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void receive(String from, Envelope envelope) {
-        context.surroundings().heardFrom(from, context.now());
-        if (envelope.message() instanceof Message.ProbeAck ack) {
-            context.surroundings().noteSyncs(from, ack.fitness().syncMillis(), context.now());
-        }
         if (!runCheck.admits(from, envelope)) {
             return;
         }

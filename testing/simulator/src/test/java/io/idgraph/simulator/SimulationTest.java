@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,19 +53,6 @@ class SimulationTest {
                 .containsAll(Stream.of("BLOCK", "PART", "RETRY")
                         .map(op -> "in a log: automatic " + op)
                         .toList());
-    }
-
-    /** About one seed in 35 meets it, so a short range can miss it by chance. */
-    @Test
-    @Tag("long")
-    void atLeastOneSeedInSixtyAdmitsAReplicaByAPartingWord() {
-        long ranges = 5;
-        assertThat(LongStream.rangeClosed(1, ranges * SEEDS)
-                        .parallel()
-                        .mapToObj(seed -> happenedIn(List.of(Simulation.run(seed, null)), "./idgraph simulate replay "))
-                        .filter(happened -> happened.contains("replicas admitted by a parting word"))
-                        .count())
-                .isGreaterThanOrEqualTo(ranges);
     }
 
     @Test

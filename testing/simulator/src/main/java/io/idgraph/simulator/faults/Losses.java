@@ -25,7 +25,6 @@ final class Losses {
     private static final long OPERATOR_MILLIS = 10_000;
     private static final long MOVE_WAIT_MILLIS = 4_000;
     private static final long STAGE_MILLIS = 4_000;
-    static final long LONG_SILENCE_MILLIS = 5_500;
 
     private final Outages outages;
     private final Ambushes ambushes;
@@ -109,15 +108,14 @@ final class Losses {
         });
     }
 
-    /** The stop may be cut short at any step. The snapshot has the parting word, if one was saved. */
+    /** The stop may be cut short at any step. */
     void stopBesideAbsentNode(SimulatedNode node) {
         SimulatedNode absent = world.pick(
                 cluster.nodes().stream().filter(other -> !other.equals(node)).toList());
         absent.kill();
-        long partMillis = LONG_SILENCE_MILLIS + shortWhile();
-        later(LONG_SILENCE_MILLIS, node::leave);
-        later(partMillis, node::part);
-        later(partMillis + 2 * shortWhile(), () -> {
+        long leaveMillis = world.random().nextLong(2 * STAGE_MILLIS);
+        later(leaveMillis, node::leave);
+        later(leaveMillis + 2 * shortWhile(), () -> {
             if (world.chance(0.8)) {
                 node.losePower();
             } else {

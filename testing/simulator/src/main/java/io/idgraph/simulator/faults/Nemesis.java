@@ -53,10 +53,7 @@ public final class Nemesis {
             } else {
                 inject(first);
             }
-            if (first == Fault.PLANNED_STOP && hasStruck) {
-                // Most other faults would end the silence that a parting needs.
-                world.schedule(Losses.LONG_SILENCE_MILLIS, () -> goOn(faults, meanGapMillis));
-            } else if (first == Fault.AMBUSH || hasStruck) {
+            if (first == Fault.AMBUSH || hasStruck) {
                 goOn(faults, meanGapMillis);
             } else {
                 start(first, faults, meanGapMillis);

@@ -239,14 +239,6 @@ public final class SimulatedNode {
         running.forEach(each -> each.loop().execute(each.node()::leave));
     }
 
-    /** The last step of a planned stop. Like a reboot, it can leave replicas waiting for a machine that is then lost. */
-    public void part() {
-        trace("parts");
-        powerLostAtMillis = world.millis();
-        running.forEach(each ->
-                each.loop().execute(() -> Futures.detach(each.node().replicas().part())));
-    }
-
     public void kill() {
         trace("is killed");
         machine.kill();
@@ -359,9 +351,6 @@ public final class SimulatedNode {
         peekAll(Node::windowsBorrowed)
                 .filter(count -> count > 0)
                 .forEach(count -> observer.count("windows borrowed from another loop", count));
-        peekAll(node -> node.replicas().returnsByWord())
-                .filter(count -> count > 0)
-                .forEach(count -> observer.count("replicas admitted by a parting word", count));
         peekAll(Node::epochCounts).forEach(counts -> {
             observer.count("epochs", counts.epochs());
             observer.count("epochs gathered for a tick", counts.gathered());
