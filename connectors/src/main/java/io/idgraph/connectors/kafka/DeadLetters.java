@@ -62,25 +62,49 @@ final class DeadLetters {
 
     /** Whether the record is a dead letter that nobody has copied to another topic, to have it tried again. */
     static boolean isInItsTopic(ConsumerRecord<?, ?> record) {
-        boolean isThere = false;
-        boolean isAway = false;
-        // The last refusal counts. Before 0.5.1 a letter named only its origin.
-        for (Header header : record.headers()) {
-            if (header.key().equals(ORIGIN)) {
-                isAway = !Arrays.equals(header.value(), textOf(record.topic()));
-                isThere = isAway && (DEFAULT_TOPICS.matcher(record.topic()).matches() || wasDenied(record));
-            } else if (header.key().equals(DESTINATION) && header.value() != null) {
-                // A mirror of a topic has its cluster's name in front.
-                isThere = isAway && ("." + record.topic()).endsWith("." + new String(header.value(), UTF_8));
-            }
+        Header last = lastPlaceNamedBy(record);
+        if (last == null || isAtItsOrigin(record)) {
+            return false;
         }
-        return isThere;
+        // A mirror of a topic has its cluster's name in front.
+        return last.key().equals(ORIGIN)
+                ? DEFAULT_TOPICS.matcher(record.topic()).matches()
+                : ("." + record.topic()).endsWith("." + new String(last.value(), UTF_8));
     }
 
-    /** Where in doubt, a stronger key must not carry out what a weaker one was denied. */
-    private static boolean wasDenied(ConsumerRecord<?, ?> letter) {
-        Header reason = letter.headers().lastHeader(REASON);
-        return reason != null && reason.value() != null && DENIALS.contains(new String(reason.value(), UTF_8));
+    /**
+     * The refusal to repeat for a letter that was denied and does not name its topic, or else null. It may be in that
+     * topic or in one for retries. A stronger key must not carry it out, and nor may it be lost.
+     */
+    static @Nullable Result denialInDoubt(ConsumerRecord<?, ?> record) {
+        Header last = lastPlaceNamedBy(record);
+        if (last == null || !last.key().equals(ORIGIN) || isAtItsOrigin(record)) {
+            return null;
+        }
+        Header reason = record.headers().lastHeader(REASON);
+        String code = reason == null || reason.value() == null ? "" : new String(reason.value(), UTF_8);
+        return DENIALS.contains(code)
+                ? Result.refused(
+                        code,
+                        "a source of 0.5.0 or earlier was denied this record, and a pattern cannot tell whether"
+                                + " somebody wants it tried again. Copy this letter back to have it read")
+                : null;
+    }
+
+    /** The last refusal counts. Before 0.5.1 a letter named only its origin. */
+    private static @Nullable Header lastPlaceNamedBy(ConsumerRecord<?, ?> record) {
+        Header last = null;
+        for (Header header : record.headers()) {
+            if (header.key().equals(ORIGIN) || (header.key().equals(DESTINATION) && header.value() != null)) {
+                last = header;
+            }
+        }
+        return last;
+    }
+
+    private static boolean isAtItsOrigin(ConsumerRecord<?, ?> record) {
+        Header origin = record.headers().lastHeader(ORIGIN);
+        return origin == null || Arrays.equals(origin.value(), textOf(record.topic()));
     }
 
     /** Fails now, and not at the first refusal, if the brokers or the topic are missing. */

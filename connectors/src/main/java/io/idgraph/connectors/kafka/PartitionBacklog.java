@@ -183,8 +183,9 @@ final class PartitionBacklog {
         if (!shares.tryTake(tenant, bytes)) {
             return false;
         }
-        var result = event == null
-                ? CompletableFuture.completedFuture(Framing.NOT_JSON)
+        Result refusal = read.refusalOf(record);
+        var result = event == null || refusal != null
+                ? CompletableFuture.completedFuture(Objects.requireNonNullElse(refusal, Framing.NOT_JSON))
                 : destination.add(tenant, record, event);
         sent.computeIfAbsent(tenant, _ -> new ArrayDeque<>()).add(new Sent<>(record, bytes, result));
         return true;

@@ -1,8 +1,10 @@
 package io.idgraph.connectors.kafka;
 
+import io.idgraph.client.Result;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,5 +31,11 @@ final class ReadRecords {
         }
         // A record without a value is a compacted topic's tombstone.
         return record.value() != null;
+    }
+
+    /** Why a record that is read goes to the dead-letter topic untried, or null. */
+    @Nullable
+    Result refusalOf(ConsumerRecord<byte[], byte[]> record) {
+        return readsDeadLetters ? null : DeadLetters.denialInDoubt(record);
     }
 }

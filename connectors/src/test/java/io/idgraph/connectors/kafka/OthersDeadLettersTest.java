@@ -13,8 +13,8 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The topic that is read, "well", holds what another source has refused. */
 class OthersDeadLettersTest extends FeedFixture {
@@ -23,13 +23,7 @@ class OthersDeadLettersTest extends FeedFixture {
         read(headersOfALetter("events", "well"));
 
         assertThat(saved).isEmpty();
-    }
-
-    @Test
-    void alsoOverThoseThatDoNotNameTheirTopic() {
-        read(headersOfALetter("events", "well").remove("idgraph.dead-letter-topic"));
-
-        assertThat(saved).isEmpty();
+        assertThat(letters.history()).isEmpty();
     }
 
     @Test
@@ -72,11 +66,35 @@ class OthersDeadLettersTest extends FeedFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "it may as well be in its dead-letter topic", withExceptions = AssertionError.class)
-    void aDeniedOldLetterInATopicForRetriesIsRead() {
-        read(headersOfAnOldLetter("forbidden_op"));
+    void aDeniedOldLetterInATopicForRetriesIsNeitherCarriedOutNorLost() {
+        kafka.moreHeaders = headersOfAnOldLetter("forbidden_op");
+        kafka.produce(well, 1, "letter");
+        steps(3);
 
-        assertThat(saved).containsExactly("letter0");
+        assertThat(saved).isEmpty();
+        assertThat(letters.history()).singleElement().satisfies(letter -> {
+            assertThat(letter.value()).asString(UTF_8).isEqualTo("letter");
+            assertThat(letter.headers().lastHeader("idgraph.reason").value())
+                    .asString(UTF_8)
+                    .isEqualTo("forbidden_op");
+        });
+        assertThat(kafka.committed(well)).isLessThan(1);
+        letters.completeNext();
+        steps(3);
+        assertThat(kafka.committed(well)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"refused, true", "well, false", "retries, false"})
+    void itsNewLetterIsPassedOverInItsTopicAndReadAnywhereElse(String topic, boolean isPassedOver) {
+        kafka.moreHeaders = headersOfAnOldLetter("forbidden_op");
+        kafka.produce(well, 1, "letter");
+        steps(3);
+        var copy = new ConsumerRecord<>(topic, 0, 0, "", "");
+        letters.history().getFirst().headers().forEach(copy.headers()::add);
+
+        assertThat(DeadLetters.isInItsTopic(copy)).isEqualTo(isPassedOver);
+        assertThat(DeadLetters.denialInDoubt(copy)).isNull();
     }
 
     private static Headers headersOfAnOldLetter(String reason) {
