@@ -62,10 +62,12 @@ final class Follower {
     private static final class Followed {
         final String name;
         String cursor;
+        EmailHashes hashes;
         long changedInRound;
         long pagedAt = System.nanoTime();
 
-        Followed(String name, String cursor) {
+        Followed(String name, String cursor, EmailHashes hashes) {
+            this.hashes = hashes;
             this.name = name;
             this.cursor = cursor;
         }
@@ -110,7 +112,7 @@ final class Follower {
 
     private void follow(String name, String cursor) {
         if (!tenants.containsKey(name)) {
-            var tenant = new Followed(name, cursor);
+            var tenant = new Followed(name, cursor, new EmailHashes(client.tenant(name)));
             tenants.put(name, tenant);
             queue(tenant);
         }
@@ -153,11 +155,7 @@ final class Follower {
                 () -> {
                     ChangePages found = client.changes(after, PAGE, waits ? LONG_POLL : Duration.ZERO);
                     List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
-                    found.pages().forEach((name, page) -> {
-                        if (!page.cursor().equals(after.get(name))) {
-                            made.addAll(records.of(name, page));
-                        }
-                    });
+                    asked.forEach(tenant -> made.addAll(recordsOf(tenant, found)));
                     return () -> {
                         openCalls--;
                         out.send(made);
@@ -168,6 +166,20 @@ final class Follower {
                     openCalls--;
                     ready.addAll(asked);
                 });
+    }
+
+    /** If the tenant's policy cannot be read, that error takes the place of its page, and the others go on. */
+    private List<ProducerRecord<byte[], byte[]>> recordsOf(Followed tenant, ChangePages found) {
+        ChangePage page = found.pages().get(tenant.name);
+        try {
+            return page == null || page.cursor().equals(tenant.cursor)
+                    ? List.of()
+                    : records.of(tenant.name, page, tenant.hashes);
+        } catch (IdgraphException e) {
+            found.pages().remove(tenant.name);
+            found.errors().put(tenant.name, e);
+            return List.of();
+        }
     }
 
     private void advance(Followed tenant, ChangePages found) {
@@ -228,6 +240,8 @@ final class Follower {
         } else {
             out.send(records.ofReset(tenant.name, start.position(), start.cursor()));
             tenant.cursor = start.cursor();
+            // It may be another tenant of that name by now, with another policy.
+            tenant.hashes = new EmailHashes(client.tenant(tenant.name));
             queue(tenant);
         }
     }

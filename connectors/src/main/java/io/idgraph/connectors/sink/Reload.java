@@ -68,11 +68,16 @@ final class Reload {
     private void export(String tenant, IdgraphClient client) {
         try (Export export = client.tenant(tenant).export()) {
             if (records.settings().mapTopic() != null) {
-                export.forEach(profile -> profile.identifiers().forEach(identifier -> {
-                    byte[] key = SinkRecords.mapKey(tenant, identifier);
-                    exported.add(hash(key));
-                    out.send(List.of(records.mapping(key, profile.profileId(), export.asOf())));
-                }));
+                var hashes = new EmailHashes(client.tenant(tenant));
+                // Before any key counts as exported, since the tenant may turn out to be deleted.
+                hashes.readPolicy();
+                export.forEach(profile -> profile.identifiers().stream()
+                        .flatMap(member -> hashes.spellingsOf(member).stream())
+                        .forEach(identifier -> {
+                            byte[] key = SinkRecords.mapKey(tenant, identifier);
+                            exported.add(hash(key));
+                            out.send(List.of(records.mapping(key, profile.profileId(), export.asOf())));
+                        }));
             }
             done.put(tenant, Optional.of(new Start(export.asOf(), export.cursor())));
         } catch (IdgraphException e) {

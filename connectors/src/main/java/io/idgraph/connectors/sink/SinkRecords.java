@@ -41,20 +41,28 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
     }
 
     /** The page's changes, what they do to the map, and the position after them. */
-    List<ProducerRecord<byte[], byte[]>> of(String tenant, ChangePage page) {
+    List<ProducerRecord<byte[], byte[]>> of(String tenant, ChangePage page, EmailHashes hashes) {
         List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
         byte[] key = tenant.getBytes(UTF_8);
         for (Change change : page.changes()) {
             values(tenant, change).forEach(value -> records.add(new ProducerRecord<>(settings.topic(), key, value)));
             if (settings.mapTopic() != null) {
-                change.moved()
-                        .forEach((identifier, id) ->
-                                records.add(mapping(mapKey(tenant, identifier), id, change.position())));
-                change.removed().forEach(identifier -> records.add(tombstone(mapKey(tenant, identifier))));
+                effectOnMap(change, hashes).forEach((identifier, id) -> {
+                    byte[] mapKey = mapKey(tenant, identifier);
+                    records.add(id == null ? tombstone(mapKey) : mapping(mapKey, id, change.position()));
+                });
             }
         }
         records.add(position(tenant, page.cursor()));
         return records;
+    }
+
+    /** Each key's new profile ID, or null. A hash that is removed because its address has come gets no tombstone. */
+    private static Map<String, @Nullable String> effectOnMap(Change change, EmailHashes hashes) {
+        Map<String, @Nullable String> ids = new LinkedHashMap<>();
+        change.removed().forEach(gone -> hashes.spellingsOf(gone).forEach(spelling -> ids.put(spelling, null)));
+        change.moved().forEach((moved, id) -> hashes.spellingsOf(moved).forEach(spelling -> ids.put(spelling, id)));
+        return ids;
     }
 
     static byte[] mapKey(String tenant, String identifier) {
@@ -104,14 +112,17 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
         return new ProducerRecord<>(settings.positionsTopic(), tenant.getBytes(UTF_8), object(json -> {
             json.writeStringField("cursor", cursor);
             json.writeStringField("map", idOfMap);
+            json.writeBooleanField("hashes", true);
         }));
     }
 
-    /** A position says nothing of a map that was not kept up to it. */
+    /** A position says nothing of a map that was not kept up to it, or that lacks the hashes of emails. */
     String cursorOf(byte[] position) {
         try {
             JsonNode saved = JSON.readTree(position);
-            return idOfMap.isEmpty() || saved.path("map").asText().equals(idOfMap)
+            return idOfMap.isEmpty()
+                            || (saved.path("map").asText().equals(idOfMap)
+                                    && saved.path("hashes").asBoolean())
                     ? saved.path("cursor").asText()
                     : LOST;
         } catch (IOException e) {

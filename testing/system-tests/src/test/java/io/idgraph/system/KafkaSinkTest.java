@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.client.Export;
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Profile;
 import io.idgraph.client.Request;
+import io.idgraph.testkit.model.Identifiers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +34,11 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -242,6 +248,67 @@ class KafkaSinkTest {
         assertThat(kindsOf("gone")).containsOnlyOnce("deleted");
     }
 
+    @Test
+    void theMapFindsAnEmailByItsHashWheneverTheApiDoes() throws Exception {
+        String ada = "email:ada@example.com";
+        String zoe = "email:zoë@example.com";
+        List<String> asked = List.of(Identifiers.hashed(ada), Identifiers.hashed(zoe));
+        client.tenant("one").put(Map.of());
+        client.tenant("apart").put(Map.of("hashed_emails", false));
+        startSink("--map-topic=map");
+
+        for (Map<String, ?> event : List.of(
+                event("link", Identifiers.hashed(ada), "cookie:a"),
+                event("link", ada, "device:d"),
+                event("link", zoe, "cookie:z"),
+                event("link", "login:ada", ada),
+                event("unlink", "login:ada", ada),
+                event("erase", zoe))) {
+            List.of("one", "apart").forEach(name -> send(name, event));
+            assertMapEqualsExports();
+            for (String name : List.of("one", "apart")) {
+                asked.forEach(hash -> assertThat(Optional.ofNullable(table.get(name + "/" + hash)))
+                        .as("%s in %s after %s", hash, name, event)
+                        .isEqualTo(client.tenant(name).resolve(hash).map(Profile::profileId)));
+            }
+        }
+        assertThat(table).containsKey("one/" + Identifiers.hashed(ada));
+    }
+
+    @Test
+    void aMapThatAnEarlierReleaseKeptGetsTheHashes() throws Exception {
+        String hash = Identifiers.hashed("email:ada@example.com");
+        client.tenant("shop").put(Map.of());
+        send("shop", event("link", "login:ada", "email:ada@example.com"));
+        startSink("--map-topic=map");
+        await(() -> table.containsKey("shop/" + hash));
+        killSinks();
+        consumer.assign(List.of(new TopicPartition("changes-positions", 0)));
+        String position = "";
+        while (position.isEmpty()) {
+            for (var record : consumer.poll(Duration.ofMillis(100))) {
+                position = record.key().equals("shop") ? record.value() : position;
+            }
+        }
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", broker.address()),
+                new StringSerializer(),
+                new StringSerializer())) {
+            String key = "{\"tenant\":\"shop\",\"identifier\":\"%s\"}".formatted(hash);
+            String earlier =
+                    ((ObjectNode) parse(position)).retain("cursor", "map").toString();
+            producer.send(new ProducerRecord<>("map", key, null)).get();
+            producer.send(new ProducerRecord<>("changes-positions", "shop", earlier))
+                    .get();
+        }
+        consumer.assign(List.of(new TopicPartition("changes", 0), new TopicPartition("map", 0)));
+
+        startSink("--map-topic=map");
+
+        assertMapEqualsExports();
+        assertThat(kindsOf("shop")).containsOnlyOnce("reset");
+    }
+
     /** Those that it notes as erased are never sent again. */
     private void churn(String tenant, SplittableRandom random, Set<String> erased) {
         List<String> forms = List.of("login:u%d", "email:e%d@example.com", "cookie:c%d", "device:d%d");
@@ -296,8 +363,16 @@ class KafkaSinkTest {
         Map<String, String> exported = new HashMap<>();
         for (String name : tenants) {
             try (Export export = client.tenant(name).export()) {
-                export.forEach(profile -> profile.identifiers()
-                        .forEach(identifier -> exported.put(name + "/" + identifier, profile.profileId())));
+                boolean hasHashes = client.tenant(name)
+                        .call(Request.get())
+                        .get("hashed_emails")
+                        .asBoolean();
+                export.forEach(profile -> profile.identifiers().forEach(identifier -> {
+                    exported.put(name + "/" + identifier, profile.profileId());
+                    if (hasHashes && identifier.startsWith("email:")) {
+                        exported.put(name + "/" + Identifiers.hashed(identifier), profile.profileId());
+                    }
+                }));
             }
         }
         assertThat(table).isEqualTo(exported);
