@@ -112,6 +112,11 @@ public final class ImportCommand implements Callable<Integer> {
     private Set<String> accepted = new LinkedHashSet<>();
 
     @Option(
+            names = "--confirmed",
+            description = "Each CSV row's emails and phones are its person's own, so link second ones too.")
+    private boolean confirmed;
+
+    @Option(
             names = "--new-emails",
             description = "The file's logins are the tenant's, even if most of them have other emails there.")
     private boolean newEmails;
@@ -193,7 +198,8 @@ public final class ImportCommand implements Callable<Integer> {
         }
         var columns = new ColumnChoice(
                 renames, only, unread, accepted, part.partition().keySet());
-        return new CsvRows(text, new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone)), routing);
+        var times = new Times(timeFormat, timeZone);
+        return new CsvRows(text, new CsvOptions(delimiter, columns, times, confirmed), routing);
     }
 
     private void check(PartRows rows, @Nullable String place, ImportTenants tenants) throws IOException {
@@ -254,7 +260,7 @@ public final class ImportCommand implements Callable<Integer> {
             }
             throw e;
         }
-        return report.done() ? Exit.OK : Exit.REFUSED;
+        return report.done(rows.header() != null) ? Exit.OK : Exit.REFUSED;
     }
 
     /** Each tenant that waits for its quota holds a few megabytes of it. */
@@ -265,6 +271,9 @@ public final class ImportCommand implements Callable<Integer> {
     private Rows json(TextFile text, Routing routing) throws IOException {
         if (!renames.isEmpty() || !only.isEmpty()) {
             throw new IOException("the file is JSON, which has no columns to choose");
+        }
+        if (confirmed) {
+            throw new IOException("--confirmed is only for CSV. In JSON, each event says whether it is confirmed");
         }
         if (timeFormat != null || !timeZone.normalized().equals(ZoneOffset.UTC)) {
             throw new IOException(

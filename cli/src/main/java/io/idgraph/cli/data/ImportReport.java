@@ -1,10 +1,13 @@
 package io.idgraph.cli.data;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Result;
 import io.idgraph.connectors.Tally;
 import io.idgraph.connectors.file.Importer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Locale;
 
@@ -24,6 +27,9 @@ final class ImportReport implements Importer.Listener {
     private long ignoredSeen;
     private long expired;
 
+    /** By their hashes, since a table of orders repeats its pairs. */
+    private final LongSet unconfirmedPairs = new LongOpenHashSet();
+
     ImportReport(Terminal terminal) {
         this.terminal = terminal;
     }
@@ -35,6 +41,11 @@ final class ImportReport implements Importer.Listener {
         lastPart = part;
         if (!result.isSaved()) {
             terminal.remark(placeOf(part, line) + ": refused (" + result.reason() + "): " + result.message());
+        }
+        for (Result.HeldPair held : result.held()) {
+            if (held.reason().equals("unconfirmed")) {
+                unconfirmedPairs.add(Hashing.komihash5_0().hashCharsToLong(String.join("\n", held.pair())));
+            }
         }
         for (Result.Ignored value : result.ignored()) {
             expired += value.reason().equals("expired") ? 1 : 0;
@@ -66,13 +77,21 @@ final class ImportReport implements Importer.Listener {
     }
 
     /** Prints the summary. Returns whether every row was saved. */
-    boolean done() {
+    boolean done(boolean isCsv) {
         terminal.say(tally + String.format(Locale.ROOT, " (%.1f s)", seconds()));
         if (expired > 0) {
             terminal.remark(String.format(
                     Locale.ROOT,
                     "Values left out as expired: %,d. Their rows have no time, or one before their type's horizon.",
                     expired));
+        }
+        if (!unconfirmedPairs.isEmpty()) {
+            terminal.say(String.format(
+                    Locale.ROOT,
+                    "Pairs held as unconfirmed: %,d. Each would give somebody a second email or phone. If those are"
+                            + " their own, %s.",
+                    unconfirmedPairs.size(),
+                    isCsv ? "import the file again with --confirmed" : "send them in confirmed links"));
         }
         return tally.count(Result.Status.REFUSED) == 0;
     }

@@ -33,7 +33,7 @@ public final class AllChecks implements FileCheck {
 
     @Override
     public void look(Row row, Person person) {
-        Row judged = row instanceof Row.Json json && !json.isConfirmed() && !confirmsEmails.getAsBoolean()
+        Row judged = row instanceof Row.Json json && !json.claimsContacts() && !confirmsEmails.getAsBoolean()
                 ? json.takenAsConfirmed()
                 : row;
         checks.forEach(check -> check.look(judged, person));

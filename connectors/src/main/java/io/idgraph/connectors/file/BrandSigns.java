@@ -24,8 +24,8 @@ final class BrandSigns {
     /** A row of an ID. Rows that say the same have the same rank. */
     record Sighting(long rank, Map<String, String> brands, List<LinkedId> others, boolean isConfirmed, long line) {
         static Sighting of(Row row, List<LinkedId> others) {
-            long rank = Distinct.hash(new TreeMap<>(row.brands()) + " " + others + row.isConfirmed());
-            return new Sighting(rank, Map.copyOf(row.brands()), others, row.isConfirmed(), row.line());
+            long rank = Distinct.hash(new TreeMap<>(row.brands()) + " " + others + row.claimsContacts());
+            return new Sighting(rank, Map.copyOf(row.brands()), others, row.claimsContacts(), row.line());
         }
 
         /** An email says nothing against a phone. */

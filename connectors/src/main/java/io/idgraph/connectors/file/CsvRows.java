@@ -18,6 +18,7 @@ public final class CsvRows implements Rows {
     private final TextFile file;
     private final CsvHeader header;
     private final Times times;
+    private final boolean isConfirmed;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private final int linesAbove;
@@ -45,6 +46,7 @@ public final class CsvRows implements Rows {
         this.shape = new RowShape(header, file.head());
         this.cutEnd = new CutEnd(file, header);
         this.times = options.times();
+        this.isConfirmed = options.isConfirmed();
         this.linesAbove = header.row().line() - 1;
         for (int i = 0; i < linesAbove; i++) {
             file.reader().readLine();
@@ -139,14 +141,11 @@ public final class CsvRows implements Rows {
         if (header.columns().size() > 1 && SpreadsheetCells.isTotal(cells.getFirst()) && areTotals(identifiers)) {
             return new Row.Unusable(line, "this is a row of totals");
         }
-        return identifiers.isEmpty()
-                ? new Row.Unusable(line, "the row has no identifier")
-                : new Row.Link(
-                        line,
-                        route.named(),
-                        new Event("link", null, ts, identifiers).asConfirmed(),
-                        brands,
-                        fullNameIn(cells));
+        if (identifiers.isEmpty()) {
+            return new Row.Unusable(line, "the row has no identifier");
+        }
+        var link = new Event("link", null, ts, identifiers);
+        return new Row.Link(line, route.named(), isConfirmed ? link.asConfirmed() : link, brands, fullNameIn(cells));
     }
 
     private String fullNameIn(List<String> cells) {

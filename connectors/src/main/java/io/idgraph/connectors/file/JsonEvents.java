@@ -186,6 +186,9 @@ final class JsonEvents {
         if (value.place().startsWith("/traits/") && textAt("/type", values).equalsIgnoreCase("group")) {
             return null;
         }
+        if (foldedPlaceOf(value).contains("/traits/") && mayDescribeAGroup(values)) {
+            return null;
+        }
         String type = segmentTypeOf(value);
         if (isProperty(value)
                 && values.stream()
@@ -205,6 +208,14 @@ final class JsonEvents {
         return textAt(entry + "collection", beside).equals("users")
                 ? (named.equals("user_id") ? "login" : named) + ':'
                 : null;
+    }
+
+    /** Such an event's traits may be the company's, and nodes leave them out. */
+    private static boolean mayDescribeAGroup(List<Value> values) {
+        String call = textAt("/type", values);
+        return !call.equalsIgnoreCase("identify")
+                && !call.equalsIgnoreCase("group")
+                && !(textAt("/groupId", values) + textAt("/group_id", values)).isEmpty();
     }
 
     private static boolean isProperty(Value value) {

@@ -184,6 +184,9 @@ final class KnownColumns {
             return "is the person's own in Segment's table of identifies, but may be a friend's in one of screens or"
                     + " pages, and this could be either";
         }
+        if (fold(name).matches("(context)?traits(email|phone)") && all.contains("groupid")) {
+            return "stands beside a group's ID, so it may be the company's, as in Jitsu's tables";
+        }
         if ("phone".equals(typeOf(name)) && !isMobile(name) && names.stream().anyMatch(KnownColumns::isMobile)) {
             return "stands beside a column of mobiles, so it may be a whole office's number";
         }

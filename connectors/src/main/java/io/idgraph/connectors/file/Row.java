@@ -15,8 +15,11 @@ public sealed interface Row {
     /** Those that the row links, as {@code type:value}, for the checks before an import. */
     List<String> identifiers();
 
-    /** Whether the row vouches for its emails and phones. */
-    default boolean isConfirmed() {
+    /**
+     * Whether the row gives its emails and phones as one person's. A table's row does even if it is sent unconfirmed:
+     * the rules then hold a stranger's email, but not the cookies and cards beside it.
+     */
+    default boolean claimsContacts() {
         return true;
     }
 
@@ -36,7 +39,7 @@ public sealed interface Row {
             String tenant,
             byte[] event,
             List<String> identifiers,
-            boolean isConfirmed,
+            boolean claimsContacts,
             Map<String, String> brands)
             implements Row {
         Json takenAsConfirmed() {

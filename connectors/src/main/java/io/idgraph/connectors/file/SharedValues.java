@@ -22,11 +22,14 @@ final class SharedValues implements FileCheck {
     private static final int SAMPLE_MAX = 20_000;
     private static final int LINES_SHOWN = 6;
 
-    /** Unlike a kind or a model: long, with a digit, and without spaces. */
-    private static final Pattern DEVICE_ID = Pattern.compile("(?=.*\\d)\\S{14,}");
+    /** Unlike a kind or a model: long, with a digit, and without spaces. Hex digits may be fewer. */
+    private static final Pattern DEVICE_ID = Pattern.compile("(?=.*\\d)\\S{14,}|\\p{XDigit}{12,}");
 
     /** A household's tablet may have a short name too. */
-    static final int PEOPLE_PER_MODEL_MIN = 5;
+    private static final int PEOPLE_PER_MODEL_MIN = 5;
+
+    /** A model and a kiosk cannot be told apart, and either joins its anonymous visitors. */
+    private static final int COOKIES_PER_DEVICE_MIN = 20;
 
     private record Cell(String type, String identifier, Evidence evidence) {
         String value() {
@@ -44,7 +47,6 @@ final class SharedValues implements FileCheck {
     /** These are remembered however far apart their rows are. */
     private final Sample<List<Sighting>> sample = new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1));
 
-    private final Map<String, ShortDeviceIds> shortIds = new HashMap<>();
     private final Map<String, String> objections = new LinkedHashMap<>();
     private int sightings;
     private boolean hasForgotten;
@@ -57,13 +59,12 @@ final class SharedValues implements FileCheck {
         return !objections.containsKey(type)
                 && isQuestioned.computeIfAbsent(
                         type,
-                        _ -> fields.mayHoldModels(type)
-                                || (KnownColumns.isCustomType(type) && fields.nameOf(type) != null));
+                        _ -> (KnownColumns.isDevice(type) || KnownColumns.isCustomType(type))
+                                && fields.nameOf(type) != null);
     }
 
     @Override
     public List<String> objections() {
-        shortIds.forEach((type, ids) -> ids.objection().ifPresent(it -> objections.putIfAbsent(type, it)));
         return List.copyOf(objections.values());
     }
 
@@ -82,12 +83,28 @@ final class SharedValues implements FileCheck {
                 .sorted(Comparator.comparing(Cell::evidence))
                 .toList();
         for (Cell value : cells) {
-            if (isUnjudged(value.type()) && !isDeviceId(value)) {
+            if (!isUnjudged(value.type())) {
+                continue;
+            }
+            boolean isDevice = KnownColumns.isDevice(value.type());
+            if (!isDevice || (!isDeviceId(value) && fields.mayHoldModels(value.type()))) {
                 cells.stream()
                         .filter(other -> !other.type().equals(value.type()) || isDeviceId(other))
-                        .filter(other -> row.isConfirmed() || !mayBeAFriends(other))
+                        .filter(other -> row.claimsContacts() || !mayBeAFriends(other))
                         .findFirst()
-                        .ifPresent(other -> note(value, other, row.line()));
+                        .ifPresent(other -> note(
+                                value,
+                                other,
+                                isDevice
+                                        ? PEOPLE_PER_MODEL_MIN
+                                        : other.evidence().neededAgainst(value.evidence()),
+                                row.line()));
+            }
+            if (isDevice) {
+                cells.stream()
+                        .filter(SharedValues::isBrowser)
+                        .findFirst()
+                        .ifPresent(cookie -> note(value, cookie, COOKIES_PER_DEVICE_MIN, row.line()));
             }
         }
         while (sightings > SIGHTINGS_MAX) {
@@ -106,7 +123,7 @@ final class SharedValues implements FileCheck {
                 && DEVICE_ID.matcher(cell.value()).matches();
     }
 
-    private void note(Cell value, Cell person, long line) {
+    private void note(Cell value, Cell person, int needed, long line) {
         List<Sighting> seen = recent.computeIfAbsent(value.identifier(), identifier -> {
             List<Sighting> earlier = Objects.requireNonNullElseGet(sample.of(identifier), () -> new ArrayList<>(1));
             sightings += earlier.size();
@@ -121,17 +138,8 @@ final class SharedValues implements FileCheck {
         List<Sighting> rivals = seen.stream()
                 .filter(other -> other.type().equals(person.type()))
                 .toList();
-        int needed = person.evidence().neededAgainst(value.evidence());
-        if (KnownColumns.isDevice(value.type())) {
-            needed = PEOPLE_PER_MODEL_MIN;
-            if (isBrowser(person) && ShortDeviceIds.mayBeOne(value.value())) {
-                needed = Evidence.WEAK.neededAgainst(Evidence.CUSTOM_ID);
-                shortIds.computeIfAbsent(value.type(), _ -> new ShortDeviceIds())
-                        .note(value.value(), rivals.size(), () -> objection(value, rivals));
-            }
-        }
         if (rivals.size() >= needed) {
-            objections.put(value.type(), objection(value, rivals));
+            objections.putIfAbsent(value.type(), objection(value, rivals));
         }
     }
 

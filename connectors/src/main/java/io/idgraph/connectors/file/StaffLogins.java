@@ -84,7 +84,7 @@ final class StaffLogins implements FileCheck {
             Map<String, String> partners = person.besides(suspect).stream()
                     .collect(Collectors.toMap(
                             id -> id.isIssued() ? "values of " + id.type() : CONTACTS, LinkedId::text, String::concat));
-            if (!row.isConfirmed()) {
+            if (!row.claimsContacts()) {
                 // These may be gifts or invitations, which the rules hold.
                 partners.remove(CONTACTS);
             }

@@ -269,6 +269,15 @@ class MisleadingFilesTest {
         return IntStream.range(0, count).mapToObj(row).collect(joining("\n", header + "\n", "\n"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"context_traits_email", "context_traits_phone", "traits_email"})
+    void traitsBesideAGroupsIdMayBeTheCompanys(String column) throws IOException {
+        assertThatThrownBy(() -> csv("user_id,group_id," + column + "\nada,co-77,\n"))
+                .hasMessageContainingAll("the company's", "--ignore '" + column + "'");
+        assertThat(csv("user_id,context_group_id," + column + "\nada,co-77,\n").next())
+                .isInstanceOf(Row.Link.class);
+    }
+
     private static List<String> objections(CsvRows rows) throws IOException {
         return FileCheck.run(
                 List.of(new ZeroedIds(rows.header()), new StaffLogins(rows.header()), new Brands("shop")), rows);

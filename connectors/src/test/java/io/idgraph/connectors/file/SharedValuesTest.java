@@ -106,21 +106,31 @@ class SharedValuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cookie", "ga_client_id"})
-    void orWhoseIdIsLikeThoseOfManyThatHaveHadOne(String browser) throws IOException {
-        assertThat(objections(devicesAfter(browser, 12, "dev-1000"))).isEmpty();
+    @CsvSource({
+        "cookie, device_id, CPH2201",
+        "ga_client_id, device_id, dev-1000",
+        "cookie, device, a4c3f0850000",
+        "anonymous_id, idfv, 6D92078A-8246-4BA4-AE5B-76104861E7DC"
+    })
+    void noDeviceMayHaveTwentyCookies(String browser, String column, String value) throws IOException {
+        IntFunction<String> file = cookies ->
+                "login,%s,%s/".formatted(browser, column) + rows(cookies, i -> "u" + i + ",c" + i + "," + value);
+
+        assertThat(objections(file.apply(19))).isEmpty();
+        assertThat(objections(file.apply(20))).singleElement().asString().contains("--accept \"" + column);
+        assertThat(objections(file.apply(20), column)).isEmpty();
     }
 
     @ParameterizedTest
     @CsvSource({
         "login, 5, dev-1000",
-        "cookie, 30, dev-1000",
+        "cookie, 5, dev-1000",
         "cookie, 5, computer",
         "cookie, 5, Pixel 8a",
         "cookie, 5, iPhone14.2",
         "cookie, 100, a4c3f0850000"
     })
-    void butNoValueThatStandsOutAmongThem(String person, int people, String value) throws IOException {
+    void findsAModelAmongShortIds(String person, int people, String value) throws IOException {
         assertThat(objections(devicesAfter(person, people, value)))
                 .singleElement()
                 .asString()
@@ -137,7 +147,7 @@ class SharedValuesTest {
     }
 
     @Test
-    void norOneOfAFewDozenModels() throws IOException {
+    void findsOneOfAFewDozenModels() throws IOException {
         assertThat(objections("cookie,device/" + rows(80, i -> "c" + i + ",SM-A" + (100 + Math.max(i, 4)) + "F")))
                 .hasSize(1);
     }

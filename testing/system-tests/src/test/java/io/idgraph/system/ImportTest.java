@@ -91,7 +91,7 @@ class ImportTest {
                 .contains("\"E-mail\" as email", "Skipping \"crm_id\", \"Plan\"");
         assertThat(tenant.info().profiles()).isEqualTo(3);
 
-        importing("plans", sheet, "--only", "E-mail,crm_id").succeeded();
+        importing("plans", sheet, "--only", "E-mail,crm_id", "--confirmed").succeeded();
         assertThat(tenant.resolve("email:a@x.org").orElseThrow().size()).isEqualTo(3);
         assertThat(tenant.info().profiles()).isEqualTo(2);
     }
@@ -109,7 +109,7 @@ class ImportTest {
                 .doesNotContain("column \"crm_id\"");
         assertThat(tenant.info().identifiers()).isZero();
 
-        importing("shared-plans", sheet, "--only", "email,crm_id", "--accept", "plan")
+        importing("shared-plans", sheet, "--only", "email,crm_id", "--accept", "plan", "--confirmed")
                 .succeeded();
         assertThat(tenant.info().profiles()).isEqualTo(1);
     }
@@ -231,13 +231,14 @@ class ImportTest {
 
     /** A second system's customer 17 is byte for byte the first one's change of address. */
     @Test
-    void oneLoginInTwoFilesIsOnePersonUnlessTheSecondHasATypeOfItsOwn() throws IOException {
+    void oneLoginInTwoConfirmedFilesIsOnePersonUnlessTheSecondHasATypeOfItsOwn() throws IOException {
         Tenant tenant = SharedCluster.newTenant("two-numberings", Map.of());
         importing("two-numberings", "user_id,email\n17,ines@example.com\n").succeeded();
 
         importing("two-numberings", "customer_id,email\n17,omar@example.org\n", "--column", "customer_id=crm_id")
                 .succeeded();
-        importing("two-numberings", "customer_id,email\n17,ines@example.org\n").succeeded();
+        importing("two-numberings", "customer_id,email\n17,ines@example.org\n", "--confirmed")
+                .succeeded();
 
         assertThat(membersOf(tenant, "login:17"))
                 .containsExactlyInAnyOrder("login:17", "email:ines@example.com", "email:ines@example.org");
@@ -356,9 +357,11 @@ class ImportTest {
         Tenant tenant = SharedCluster.newTenant("moved", Map.of());
         importing("moved", customers(0, 30, "old")).succeeded();
 
-        importing("moved", customers(0, 10, "new") + customers(10, 30, "old")).succeeded();
-        importing("moved", customers(10, 14, "new")).succeeded();
-        importing("moved", customers(14, 30, "new"), "--new-emails").succeeded();
+        importing("moved", customers(0, 10, "new") + customers(10, 30, "old"), "--confirmed")
+                .succeeded();
+        importing("moved", customers(10, 14, "new"), "--confirmed").succeeded();
+        importing("moved", customers(14, 30, "new"), "--new-emails", "--confirmed")
+                .succeeded();
 
         assertThat(List.of(tenant.info().profiles(), tenant.info().identifiers()))
                 .containsExactly(30L, 90L);

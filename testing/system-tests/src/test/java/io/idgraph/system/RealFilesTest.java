@@ -40,14 +40,14 @@ class RealFilesTest {
             US | 4 | 4 | placeholder | login,email~(not set),a@example.com~(not set),b@example.com~{{id}},c@example.com~{{id}},d@example.com
             US | 4 | 4 | placeholder | login,email,phone~,b@example.org,999-999-9999~u7,,999-999-9999~u8,na@na.com,~,na@na.com,415-555-0104
             US | 1 | 4 | Reading | cookie,email~c1,n@example.com~c2,\ufeffn@example.com~c3,n@example.com\u200b\u00a0
-            US | 1 | 6 | Reading | cookie,email~c1,mailto:r@example.com~c2,R <r@example.com>~c3,"r@example.com, v@example.org"~c4,v@example.org;
+            US | 2 | 6 | Reading | cookie,email~c1,mailto:r@example.com~c2,R <r@example.com>~c3,"r@example.com, v@example.org"~c4,v@example.org;
             US | 1 | 3 | "Customer ID" as login | Customer ID,Email,Phone~'64001,a@example.com,'+14155550101~64001,a@example.com,+14155550101
             GB | 1 | 5 | Reading | cookie,phone~c1,+44 (0)161 496 0123~c2,0044 161 496 0123~c3,0161 496 0123~c4,+4401614960123
             DE | 1 | 3 | Reading | cookie,phone~c1,015123456789~c2,15123456789.0
             DE | 2 | 3 | incomplete_phone | cookie,phone~c1,089123456~c2,89123456.0
             AU | 2 | 2 | incomplete_phone | cookie,phone~c1,9876 5432~c2,9876 5432
             US | 1 | 2 | thousands separators | login;email~10045;a@example.com~10 045;a@example.com~10.045;a@example.com~\uff11\uff10\uff10\uff14\uff15;a@example.com
-            US | 1 | 3 | Reading | login,email~u1,old@example.com~u1,new@example.com
+            US | 2 | 3 | Reading | login,email~u1,old@example.com~u1,new@example.com
             """)
     void csv(String region, long profiles, long identifiers, String said, String file) throws IOException {
         Run run = importing(region, file.replace('~', '\n'));
@@ -55,6 +55,18 @@ class RealFilesTest {
         assertThat(run.err()).contains(said);
         assertThat(List.of(tenant.info().profiles(), tenant.info().identifiers()))
                 .containsExactly(profiles, identifiers);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            6 | cookie,email~c1,mailto:r@example.com~c2,R <r@example.com>~c3,"r@example.com, v@example.org"~c4,v@example.org;
+            3 | login,email~u1,old@example.com~u1,new@example.com
+            """)
+    void secondEmailsLinkIfConfirmed(long identifiers, String file) throws IOException {
+        importing("US", file.replace('~', '\n'), "--confirmed").succeeded();
+
+        assertThat(List.of(tenant.info().profiles(), tenant.info().identifiers()))
+                .containsExactly(1L, identifiers);
     }
 
     @Test
