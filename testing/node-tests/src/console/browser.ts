@@ -56,6 +56,15 @@ export class Tab {
     return this.navigate(() => this.enter("Identifier or profile ID", text));
   }
 
+  /** For a text whose likeliest reading is unknown. Nobody's profile may show before the click. */
+  async lookUpAndFollow(text: string, suggestion: string): Promise<void> {
+    await this.lookUp(text);
+    const answer = this.page.getByRole("alert");
+    assert.match(await answer.innerText(), /^No such identifier/, text);
+    assert.deepEqual(await this.drawn(), [], text);
+    await this.navigate(() => answer.getByRole("link", { name: suggestion, exact: true }).click());
+  }
+
   open(title: string): Promise<void> {
     return this.navigate(() => this.page.getByRole("navigation").getByRole("link", { name: title }).click());
   }

@@ -218,10 +218,12 @@ test("the search box, the Path form and the filters all read pasted text", async
     { phone_region: "US" },
   );
   const address = "bob+shop@example.com";
-  for (const text of [`*${address}*`, `email=${address}`, "mailto:bob%2Bshop@example.com", `10:32 ${address} wrote`]) {
-    await tab.lookUp(text);
+  for (const text of [`*${address}*`, `email=${address}`, "mailto:bob%2Bshop@example.com"]) {
+    await tab.lookUpAndFollow(text, email);
     assert.deepEqual(await tab.drawn(), [email, phone], text);
   }
+  await tab.lookUp(`10:32 ${address} wrote`);
+  assert.deepEqual(await tab.drawn(), [email, phone]);
   await tab.open("Path");
   await tab.page.getByLabel("From").fill(`Bob <${address}>`);
   await tab.navigate(() => tab.enter("To", "(415) 555-0163"));
@@ -247,8 +249,12 @@ test("a value is looked up as it was typed before its invisible characters are d
   await send(tenant, { op: "release", id: "r", identifiers: ["cookie:a\u200Cb", "cookie:\uFEFFab"] });
   for (const [text, shown] of Object.entries({ "a\u200Cb": "a‹U+200C›b", "\uFEFFab": "‹U+FEFF›ab" })) {
     await tab.lookUp(text);
+    assert.deepEqual(await tab.page.getByRole("alert").getByRole("link").allTextContents(), [
+      `cookie:${shown}`,
+      "cookie:ab",
+    ]);
+    await tab.lookUpAndFollow(text, `cookie:${shown}`);
     assert.equal(await tab.page.locator(".subject").textContent(), `cookie:${shown}`);
-    assert.match(await tab.page.getByRole("status").innerText(), /also matches\s+cookie:ab/);
   }
 });
 

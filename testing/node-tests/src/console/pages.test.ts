@@ -167,3 +167,40 @@ test("pasted text that finds nobody is answered in words", async (context) => {
   await tab.lookUp("10:32 Bob wrote");
   await tab.sees("a type is a letter and up to 31 more");
 });
+
+for (const [erased, other, typed] of [
+  ["email:_ada@x.io", "email:ada@x.io", "_ada@x.io"],
+  ["mobile:+14155552671", "phone:+14155552671", "mobile:+14155552671"],
+  ["email:ada@x.io", "email:bob@x.io", "ada@x.io, bob@x.io"],
+  ["login:4711", "device:4711", "4711"],
+] as const) {
+  test(`once its person is erased, ${typed} only suggests ${other}`, async (context) => {
+    const { tab } = await withLinks(context, "admin", [[erased], [other]]);
+    await tab.lookUp(typed);
+    await tab.navigate(() => tab.act(`Erase ${erased}`));
+    assert.deepEqual(await tab.drawn(), []);
+
+    await tab.lookUpAndFollow(typed, other);
+    assert.deepEqual(await tab.drawn(), [other]);
+  });
+}
+
+test("the Path page only suggests another reading too", async (context) => {
+  const { tab } = await withLinks(context, "admin", ADA);
+  await tab.open("Path");
+  await tab.page.getByLabel("From").fill("_ada@example.com");
+  await tab.navigate(() => tab.enter("To", "cookie:c1"));
+  assert.equal(await tab.card("Shortest chain").count(), 0);
+
+  await tab.navigate(() => tab.page.getByRole("alert").getByRole("link").click());
+  assert.equal(await tab.card("Shortest chain").getByRole("link").first().innerText(), "email:ada@example.com");
+});
+
+test("Blocked has no form while it cannot tell which tenant of its name it shows", async (context) => {
+  const { tab } = await withLinks(context, "admin", ADA);
+  await tab.sees("Busiest hubs");
+  await tab.page.route(/\/v1\/tenants\/[^/?]+$/, (route) => route.abort(), { times: 1 });
+  await tab.open("Blocked");
+  await tab.sees("This node did not answer");
+  assert.equal(await tab.page.locator("main form").count(), 0);
+});

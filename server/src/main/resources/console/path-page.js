@@ -1,6 +1,7 @@
 import { actionButton, timeOfRelease } from "./actions.js";
 import { go } from "./address.js";
 import { html } from "./dom.js";
+import { notFoundNotice } from "./profile-page.js";
 import { search } from "./search.js";
 import { count, time, trimmed } from "./text.js";
 import { card, field, form, hint, input, loading, notice, row } from "./widgets.js";
@@ -19,6 +20,20 @@ export async function pathPage(view) {
     form("Find path", find, field("From", fromInput), field("To", toInput)),
     from && to ? loading(chain(view, from, to, via)) : hint("Shows why two identifiers are the same person."),
   ];
+}
+
+/**
+ * The identifier that a field stands for, or a notice with the others that it may mean.
+ * @param {View} view
+ * @param {string} typed
+ * @param {(other: string) => Record<string, string>} queryWith
+ */
+async function end(view, typed, queryWith) {
+  try {
+    return (await search(view.tenant, trimmed(typed))).identifier;
+  } catch (error) {
+    return notFoundNotice(error, (other) => view.address("path", queryWith(other)));
+  }
 }
 
 /**
@@ -48,8 +63,11 @@ async function chainToLink({ tenant }, from, one, other) {
  */
 async function chain(view, typedFrom, typedTo, via) {
   const ts = await timeOfRelease(view);
-  const { identifier: from } = await search(view.tenant, trimmed(typedFrom));
-  const { identifier: to } = await search(view.tenant, trimmed(typedTo));
+  const from = await end(view, typedFrom, (other) => ({ from: other, to: typedTo }));
+  const to = await end(view, typedTo, (other) => ({ from: typedFrom, to: other }));
+  if (typeof from !== "string" || typeof to !== "string") {
+    return [from, to].filter((found) => typeof found !== "string");
+  }
   const toLink = via ? await chainToLink(view, from, via, to) : undefined;
   const { path, links, as_of } = toLink ?? (await view.tenant.explain(from, to));
   if (path === null) {

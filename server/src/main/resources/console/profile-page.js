@@ -4,7 +4,7 @@ import { ApiError } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { heldList } from "./held-list.js";
-import { blockedReading, passesFilter, search } from "./search.js";
+import { blockedReading, NotFound, passesFilter, search } from "./search.js";
 import { pagedTable, pagesOf } from "./tables.js";
 import { count, number, shorten, time, visible } from "./text.js";
 import { identifierLabel } from "./view.js";
@@ -31,8 +31,21 @@ export async function profilePage(view) {
     if (blocked) {
       return [subject(view, blocked, true), hint("No link has named it, so it has no profile.")];
     }
+    return [notFoundNotice(error, (identifier) => view.profileAddress(identifier))];
+  }
+}
+
+/**
+ * Offers the other readings of a text that found nobody, and rethrows any other error.
+ * @param {unknown} error
+ * @param {(identifier: string) => string} addressOf
+ */
+export function notFoundNotice(error, addressOf) {
+  if (!(error instanceof NotFound) || error.suggestions.length === 0) {
     throw error;
   }
+  const links = error.suggestions.map((other) => html("a", { href: addressOf(other) }, identifierLabel(other)));
+  return errorNotice(error, row("Did you mean", ...links));
 }
 
 /** @param {View} view @param {string} typed @param {Found} found */

@@ -17,6 +17,8 @@ export async function heldPage(view) {
 
 /** @param {View} view */
 export async function blockedPage(view) {
+  // The forms must not show before the page knows which tenant of this name it acts on.
+  await view.tenant.summary();
   const isErased = (/** @type {string} */ identifier) => identifier.startsWith("#erased:");
   const list = pagedTable(
     [

@@ -16,8 +16,18 @@ const EXACT_EMAIL = /^email\s*:\s*[^\s\p{Cf}<>@:]+@[\p{L}\p{M}\p{N}_.-]*[\p{L}\p
 const ID_TYPES = ["login", "device", "cookie"];
 const MOST_EMAILS = 5;
 
+/** The likeliest reading of a text is unknown, though others may be known. */
+export class NotFound extends ApiError {
+  /** @param {string} message @param {string[]} suggestions */
+  constructor(message, suggestions) {
+    super("unknown_identifier", message);
+    this.suggestions = suggestions;
+  }
+}
+
 /**
- * Finds what was typed or pasted, as the tenant spells it. `others` are further readings that the tenant knows too.
+ * Finds the likeliest reading of what was typed or pasted, as the tenant spells it. `others` are further readings that
+ * the tenant knows too. None of those takes its place, or a text would lead to a stranger once its person is erased.
  * @param {TenantApi} tenant
  * @param {string} typed
  * @returns {Promise<Found>}
@@ -28,16 +38,17 @@ export async function search(tenant, typed) {
     return { identifier: profile.identifiers[0], others: [], redirectedFrom: profile.redirected_from };
   }
   const { tried, answers, known } = await lookUp(tenant, typed);
-  const [identifier, ...others] = known;
-  if (identifier !== undefined) {
-    return { identifier, others };
-  }
-  const unknown = tried.filter((_, index) => answers[index] === undefined);
-  if (unknown.length === 0) {
+  const likeliest = answers.findIndex((answer) => !(answer instanceof ApiError));
+  if (likeliest < 0) {
     throw answers.at(-1);
   }
+  const identifier = answers[likeliest];
+  if (typeof identifier === "string") {
+    return { identifier, others: known.filter((other) => other !== identifier) };
+  }
+  const unknown = tried.filter((_, index) => answers[index] === undefined);
   const invalid = answers.flatMap((answer) => (answer instanceof ApiError ? [` Not valid: ${answer.message}`] : []));
-  throw new ApiError("unknown_identifier", `looked for ${unknown.join(", ")}.${invalid.join("")}`);
+  throw new NotFound(`looked for ${unknown.join(", ")}.${invalid.join("")}`, known);
 }
 
 /**
@@ -47,8 +58,9 @@ export async function search(tenant, typed) {
  */
 export async function oneIdentifier(tenant, typed) {
   const { tried, answers, known } = await lookUp(tenant, typed);
-  if (typed.includes(":") && typeof answers[0] === "string") {
-    return answers[0];
+  const literal = answers[tried.indexOf(typed)];
+  if (typeof literal === "string") {
+    return literal;
   }
   const contacts = contactsIn(typed);
   const isWhole = typed.includes(":") && (!CONTACT_LABEL.test(typed) || /^(?:email|phone):/i.test(typed));
@@ -85,11 +97,12 @@ async function lookUp(tenant, typed) {
   return { tried, answers, known: [...new Set(answers.filter((answer) => typeof answer === "string"))] };
 }
 
-/** The identifiers that a text may stand for, the most literal first. @param {string} typed */
+/** The identifiers that a text may stand for, the likeliest first. @param {string} typed */
 function readings(typed) {
   const contacts = contactReadings(typed);
   if (typed.includes(":")) {
-    return [typed, ...contacts];
+    // A label has a space after its colon, and a type has none.
+    return /^[^:]*:\s/.test(typed) || /^mailto:/i.test(typed) ? [...contacts, typed] : [typed, ...contacts];
   }
   const text = withoutInvisibles(typed);
   const isProse = contacts.length > 0 && /[\s<(+]/.test(text);
