@@ -97,7 +97,7 @@ class RollingUpgradeTest {
     @Test
     @Timeout(1200)
     void soDoesOneOfTheLastReleaseWhoseArchiveServesThroughout() throws Throwable {
-        start(LastRelease.build(directory.resolve("last")), Release.THIS);
+        start(PastRelease.LAST.build(directory.resolve("last")), Release.THIS);
         String archive = Files.createDirectory(directory.resolve("archive")).toString();
         run("backup", "set", archive).succeeded();
         client.tenant("archived").put(Map.of("partitions", 2));
@@ -108,7 +108,7 @@ class RollingUpgradeTest {
 
         underApplications(() -> underChecker(spanning, () -> {
             underLastReleasesChecker(() -> goForwardBackAndForward(() -> {
-                LastRelease.check(cluster, 20_000);
+                PastRelease.LAST.check(cluster, 20_000);
                 changeAndRestore(archive);
             }));
             finalizeUpgrade();
@@ -140,7 +140,7 @@ class RollingUpgradeTest {
 
     @Test
     void copiesFromBeforeTheFinalizeTakeAClusterBackWithItsLaterErasures() throws Throwable {
-        start(LastRelease.build(directory.resolve("last")), Release.THIS);
+        start(PastRelease.LAST.build(directory.resolve("last")), Release.THIS);
         run("backup", "set", Files.createDirectory(directory.resolve("archive")).toString())
                 .succeeded();
         Tenant tenant = client.tenant("archived");
@@ -262,7 +262,7 @@ class RollingUpgradeTest {
         var checks = new Workers();
         checks.start(() -> {
             while (!areDone.get()) {
-                assertDoesNotThrow(() -> LastRelease.checkThroughRestarts(cluster, 100_000));
+                assertDoesNotThrow(() -> PastRelease.LAST.checkThroughRestarts(cluster, 100_000));
             }
         });
         try {

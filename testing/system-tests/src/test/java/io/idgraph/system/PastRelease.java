@@ -1,5 +1,8 @@
 package io.idgraph.system;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -11,38 +14,44 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Release 0.5.0, built unchanged from this repository's history. */
-final class LastRelease {
-    private static final String COMMIT = "99909a71";
-    private static final Path CHECKOUT = Path.of("target", "release-" + COMMIT).toAbsolutePath();
+/** A release that is built unchanged from this repository's history. */
+record PastRelease(String commit, int level) {
+/** 0.5.1. */
+static final PastRelease LAST = new PastRelease("d057aa4d", Levels.OF_THIS_RELEASE.oldest());
 
-    private LastRelease() {}
+/** 0.5.0. */
+static final PastRelease OF_FIRST_LEVEL = new PastRelease("99909a71", Levels.FIRST);
 
-    static synchronized Release build(Path directory) throws IOException, InterruptedException {
-        Path jars = CHECKOUT.resolve("target/builds/current/lib");
+
+    Release build(Path directory) throws IOException, InterruptedException {
+Path jars = checkout().resolve("target/builds/current/lib");
+Files.createDirectories(checkout());
+// Test classes may run in several JVMs.
+try (FileChannel lock = FileChannel.open(Path.of(checkout() + ".lock"), CREATE, WRITE)) {
+lock.lock();
         if (!Files.exists(jars)) {
-            Files.createDirectories(CHECKOUT);
             Path log = newLog();
-            assumeTrue(succeeds("git cat-file -e " + COMMIT, log), "this copy of the source has no history");
+            assumeTrue(succeeds("git cat-file -e " + commit, log), "this copy of the source has no history");
             assertThat(succeeds(
-                            "git -C \"$(git rev-parse --show-toplevel)\" archive " + COMMIT
+                            "git -C \"$(git rev-parse --show-toplevel)\" archive " + commit
                                     + " | tar -x --exclude biome.json && ./idgraph --version",
                             log))
                     .as("see %s", log)
                     .isTrue();
         }
-        return Release.of(Levels.OF_THIS_RELEASE.oldest(), jars + "/*", directory);
+        }
+return Release.of(level, jars + "/*", directory);
     }
 
     /** Only its own checker knows its rules, which hold until an upgrade is finalized. */
-    static void check(LocalCluster cluster, int events) throws IOException, InterruptedException {
+    void check(LocalCluster cluster, int events) throws IOException, InterruptedException {
         Path log = newLog();
         boolean passed = runChecker(cluster, events, log);
         assertThat(passed).as(Files.readString(log)).isTrue();
     }
 
     /** Its closing comparison of replicas may meet a node that is down, and so be incomplete. */
-    static void checkThroughRestarts(LocalCluster cluster, int events) throws IOException, InterruptedException {
+    void checkThroughRestarts(LocalCluster cluster, int events) throws IOException, InterruptedException {
         Path log = newLog();
         runChecker(cluster, events, log);
         List<String> lines = Files.readAllLines(log);
@@ -53,7 +62,7 @@ final class LastRelease {
         assertThat(lines).filteredOn(line -> line.contains("not equal")).allMatch(line -> line.contains("incomplete"));
     }
 
-    private static boolean runChecker(LocalCluster cluster, int events, Path log)
+    private boolean runChecker(LocalCluster cluster, int events, Path log)
             throws IOException, InterruptedException {
         String urls = cluster.urls().stream().map(Object::toString).collect(Collectors.joining(","));
         return succeeds(
@@ -61,13 +70,17 @@ final class LastRelease {
                 log);
     }
 
-    private static Path newLog() throws IOException {
-        return Files.createTempFile(CHECKOUT.getParent(), "release", ".log");
+    private Path checkout() {
+return Path.of("target", "release-" + commit).toAbsolutePath();
+}
+
+private Path newLog() throws IOException {
+        return Files.createTempFile(checkout().getParent(), "release", ".log");
     }
 
-    private static boolean succeeds(String script, Path log) throws IOException, InterruptedException {
+    private boolean succeeds(String script, Path log) throws IOException, InterruptedException {
         Process shell = new ProcessBuilder("bash", "-c", script)
-                .directory(CHECKOUT.toFile())
+                .directory(checkout().toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
