@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expectedToFail } from "../expected-to-fail.js";
-import { EVENTS_URL, Tab } from "./browser.js";
+import { Tab } from "./browser.js";
 import { ADA, browser, cluster, event, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
 
 function link(...identifiers: string[]) {
@@ -20,29 +20,12 @@ async function answer(tab: Tab, name: string): Promise<string> {
   return tab.page.getByRole("dialog").last().locator(".notice").innerText();
 }
 
-/** As a cluster answers until its upgrade is finalized. */
-async function atFirstLevel(tab: Tab): Promise<void> {
-  await tab.page.route(EVENTS_URL, (route) =>
-    route.fallback({
-      postData: route
-        .request()
-        .postData()
-        ?.replace(/"if_(profile|version)"/g, '"no_$1"'),
-    }),
-  );
-  await tab.page.route(/\/v1\/tenants\/[^/?]+\??$/, async (route) => {
-    const response = await route.fetch();
-    await route.fulfill({ response, json: { ...(await response.json()), tenant_id: undefined } });
-  });
-}
 
-for (const [level, prepare] of Object.entries({ "": async () => {}, ", also in an upgrade": atFirstLevel })) {
-  test(`an erasure spares the person who has got the cookie since${level}`, { timeout: 120_000 }, async (context) => {
+  test(`an erasure spares the person who has got the cookie since`, { timeout: 120_000 }, async (context) => {
     const { tenant, tab } = await withLinks(context, "admin", [
       ["login:ann", "cookie:shared"],
       ["login:ben", "cookie:shared"],
     ]);
-    await prepare(tab);
     await tab.lookUp("cookie:shared");
     await press(tab, "Erase cookie:shared");
     await send(tenant, event("unlink", "login:ann", "cookie:shared"));
@@ -53,9 +36,8 @@ for (const [level, prepare] of Object.entries({ "": async () => {}, ", also in a
     assert.equal((await resolve(tenant, "login:ben")).size, 2);
   });
 
-  test(`an erasure removes no more than the page said${level}`, async (context) => {
+  test(`an erasure removes no more than the page said`, async (context) => {
     const { tenant, tab } = await withLinks(context, "admin", [...ADA, ["cookie:guest1", "cookie:guest2"]]);
-    await prepare(tab);
     await tab.lookUp("login:ada");
     await press(tab, "Erase and suppress login:ada");
     await send(tenant, link("login:ada", "cookie:guest1"));
@@ -66,13 +48,12 @@ for (const [level, prepare] of Object.entries({ "": async () => {}, ", also in a
   });
 
   for (const verb of ["Erase", "Block", "Delete for good"]) {
-    test(`${verb} spares a tenant that was made again${level}`, async (context) => {
-      const name = `remade-${verb[0]?.toLowerCase()}${level.length}`;
+    test(`${verb} spares a tenant that was made again`, async (context) => {
+      const name = `remade-${verb[0]?.toLowerCase()}`;
       const { tenant } = await cluster.newTenant(name);
       await send(tenant, link("login:ada", "cookie:c1"));
       const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
       await tab.sees("Busiest hubs");
-      await prepare(tab);
       await tab.navigate(() => tab.page.goto(`${cluster.url(0)}/console/#overview?tenant=${name}`));
       if (verb === "Delete for good") {
         await tab.page.getByLabel("Its name, to confirm").fill(name);
@@ -88,7 +69,6 @@ for (const [level, prepare] of Object.entries({ "": async () => {}, ", also in a
       assert.match(await tab.page.locator(".notice").last().innerText(), /^The tenant was deleted/);
       assert.equal((await resolve(tenant, "login:ada")).size, 2);
     });
-  }
 }
 
 test("after erasing several people the page says that they are gone", async (context) => {
@@ -182,19 +162,7 @@ test("a person whom a colleague has just erased can still be suppressed", async 
   expectedToFail("the erasure names a profile that has ended", () => assert.doesNotMatch(outcome, /has changed/));
 });
 
-test("in an upgrade, an erasure spares one who joins while it is on its way", async (context) => {
-  const { tenant, tab } = await withLinks(context, "admin", ADA);
-  await atFirstLevel(tab);
-  await tab.page.route(EVENTS_URL, async (route) => {
-    if (!route.request().postData()?.includes("if_profile")) {
-      await send(tenant, link("login:ada", "cookie:guest"));
-    }
-    await route.fallback();
-  });
-  await tab.lookUp("login:ada");
-  const outcome = await tab.confirm("Erase login:ada");
-  expectedToFail("nodes of 0.5.0 cannot check it", () => assert.match(outcome, /^The profile has changed/));
-});
+
 
 test("the block of an erased identifier is listed, and can be lifted", async (context) => {
   const { tenant, tab } = await withLinks(context, "admin", ADA);

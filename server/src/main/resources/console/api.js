@@ -13,8 +13,6 @@
  * @typedef {{status: string, position?: number, held?: HeldPair[], reason?: string, message?: string, removed?: number,
  *   held_partners?: string[]}} Result
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
- * @typedef {{id?: string, cursor?: string}} Identity Until its upgrade is finalized, a cluster gives no ID. A cursor
- *   then tells one tenant's history from another's
  * @typedef {{leader: string | null, replicas: string[]}} Group
  * @typedef {Group & {id: number, bytes: number}} Shard
  * @typedef {{node: string, kind: string, message: string}} Problem
@@ -25,7 +23,7 @@
  *   purge_after_hours: number, purged_to: number, archive_purged_to: number,
  *   quota: Record<"events_per_second" | "lookups_per_second" | "identifiers", number | null>,
  *   phone_region: string | null, expire_after_days: Record<string, number>,
- *   horizons: Record<string, number>, tenant_id?: string}} Tenant
+ *   horizons: Record<string, number>, tenant_id: string}} Tenant
  */
 
 /** A node answers within 8 seconds; the rest is for downloading a large profile. */
@@ -111,8 +109,8 @@ export class Api {
 export class TenantApi {
   #api;
   #path;
-  /** @type {Promise<Identity> | undefined} */
-  #identity;
+  /** @type {Promise<string> | undefined} */
+  #id;
 
   /** @param {Api} api @param {string} name */
   constructor(api, name) {
@@ -271,7 +269,6 @@ export class TenantApi {
   async #write(method, call, query, body) {
     const { now } = await this.#api.ownKey();
     const expiry = performance.now() + EXPIRY_MS;
-    await this.#requireSameHistory();
     const url = await this.#url(call, { ...query, sent_at: now?.toString() });
     try {
       return await this.#api.call(url, body, method);
@@ -295,7 +292,7 @@ export class TenantApi {
 
   /** @param {string} call @param {Record<string, string | undefined>} [query] */
   async #url(call, query) {
-    const { id } = await this.#identify();
+    const id = await this.#identify();
     const given = Object.entries({ ...query, tenant_id: id }).flatMap(([name, value]) =>
       value === undefined ? [] : [[name, value]],
     );
@@ -305,29 +302,13 @@ export class TenantApi {
   }
 
   #identify() {
-    this.#identity ??= this.#readIdentity().catch((error) => {
-      this.#identity = undefined;
-      throw error;
-    });
-    return this.#identity;
-  }
-
-  /** @returns {Promise<Identity>} */
-  async #readIdentity() {
-    /** @type {Tenant} */
-    const { tenant_id: id, position } = await this.#api.call(this.#path);
-    return id ? { id } : this.#api.call(`${this.#path}/changes?after=${position}&limit=1`);
-  }
-
-  async #requireSameHistory() {
-    const { cursor } = await this.#identify();
-    try {
-      if (cursor) {
-        await this.#get("changes", { cursor, limit: "1" });
-      }
-    } catch (error) {
-      const isOther = error instanceof ApiError && [409, 410].includes(error.status);
-      throw isOther ? new ApiError("other_history", "that happened after this page was read") : error;
-    }
+    this.#id ??= this.#api.call(this.#path).then(
+      (/** @type {Tenant} */ tenant) => tenant.tenant_id,
+      (error) => {
+        this.#id = undefined;
+        throw error;
+      },
+    );
+    return this.#id;
   }
 }

@@ -8,7 +8,6 @@ export class Erasure {
   #shown;
   /** @type {string[] | undefined} Read beforehand, since only the first answer names them, and it may be lost. */
   #heldEnds;
-  #wasSentUnchecked = false;
 
   /** @param {TenantApi} tenant @param {Profile} shown */
   constructor(tenant, shown) {
@@ -20,10 +19,9 @@ export class Erasure {
   async send(event) {
     const [identifier = ""] = event.identifiers;
     this.#heldEnds ??= await this.#heldPartnersOf(identifier);
-    const [checked] = await this.#tenant.send([
+    const [result] = await this.#tenant.send([
       { ...event, if_profile: this.#shown.profile_id, if_version: this.#shown.version },
     ]);
-    const result = checked.reason === "unknown_field" ? await this.#checkAndSend(event, identifier) : checked;
     if (result.status !== "duplicate") {
       return result;
     }
@@ -41,23 +39,6 @@ export class Erasure {
     return subject?.held.flatMap(({ pair }) => pair).filter((end) => !members.has(end)) ?? [];
   }
 
-  /**
-   * Until its upgrade is finalized, a cluster cannot make the check itself.
-   * @param {Event} event
-   * @param {string} identifier
-   * @returns {Promise<Result>}
-   */
-  async #checkAndSend(event, identifier) {
-    const now = await this.#tenant.resolve(identifier).catch(ignoreUnknown);
-    if (now?.profile_id === this.#shown.profile_id && now.version === this.#shown.version) {
-      this.#wasSentUnchecked = true;
-    } else if (!this.#wasSentUnchecked) {
-      return { status: "refused", reason: "profile_changed" };
-    } else if (now) {
-      throw new ApiError("profile_changed", "nothing was sent this time");
-    }
-    return (await this.#tenant.send([event]))[0];
-  }
 }
 
 /** @param {unknown} error */

@@ -14,7 +14,6 @@ const ERROR_TITLES = {
   forbidden: "This key may not do that",
   unknown_tenant: "No such tenant",
   tenant_deleted: "The tenant was deleted",
-  other_history: "The tenant was deleted, restored or purged",
   profile_changed: "The profile has changed",
   unknown_identifier: "No such identifier",
   unknown_profile: "No such profile",
@@ -24,7 +23,7 @@ const ERROR_TITLES = {
   no_answer: "This node did not answer",
 };
 
-const OF_OUTDATED_PAGES = ["unknown_tenant", "tenant_deleted", "other_history", "profile_changed"];
+const OF_OUTDATED_PAGES = ["unknown_tenant", "tenant_deleted",  "profile_changed"];
 
 /** @param {Tone} tone @param {string} title @param {Child[]} details */
 export function notice(tone, title, ...details) {
