@@ -62,10 +62,13 @@ class SavedDirectoryTest {
                         _ -> isOfFirstLevel
                                 ? Upgrade.await(admin, tenant, answers.get(tenant))
                                 : Upgrade.none(answers.get(tenant)));
-                assertThat(Answers.shapedLike(saved, upgrade.takenOutOf(Answers.ask(admin, path))))
+                assertThat(Answers.shapedLike(saved, upgrade.takenOutOf(Answers.ask(admin, path), saved)))
                         .as(path)
                         .isEqualTo(saved);
-            });
+if (path.matches(".*/(log|changes)\\?.*") && saved.hasNonNull("cursor")) {
+admin.get(path + "&cursor=" + saved.get("cursor").asText()).ok();
+}
+});
             assertThat(admin.get(SaveDirectory.WHOLE).ok().get("shards")).hasSize(1);
             assertThat(admin.get(SaveDirectory.SPREAD).ok().get("shards")).hasSize(4);
             checkKeys(cluster, facts);

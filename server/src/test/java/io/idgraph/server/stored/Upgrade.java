@@ -42,7 +42,7 @@ record Upgrade(JsonNode savedPosition, long position) {
     }
 
     /** The answer as it would be without the entry. */
-    JsonNode takenOutOf(JsonNode answer) {
+    JsonNode takenOutOf(JsonNode answer, JsonNode saved) {
         if (answer.get("events") instanceof ArrayNode log) {
             log.removeIf(entry -> entry.get("position").asLong() == position);
         }
@@ -52,10 +52,9 @@ record Upgrade(JsonNode savedPosition, long position) {
                 head.set(field, savedPosition);
             }
         }
-        String ofCursor = "c" + position + "-";
-        if (head.path("cursor").asText().startsWith(ofCursor)) {
-            head.put("cursor", head.get("cursor").asText().replace(ofCursor, "c" + savedPosition + "-"));
-        }
-        return answer;
+        if (head.path("cursor").asText().matches("[cl]" + position + "-.*")) {
+head.set("cursor", (saved.isArray() ? saved.get(0) : saved).get("cursor"));
+}
+return answer;
     }
 }
