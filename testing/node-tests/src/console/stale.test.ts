@@ -20,55 +20,54 @@ async function answer(tab: Tab, name: string): Promise<string> {
   return tab.page.getByRole("dialog").last().locator(".notice").innerText();
 }
 
+test(`an erasure spares the person who has got the cookie since`, { timeout: 120_000 }, async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", [
+    ["login:ann", "cookie:shared"],
+    ["login:ben", "cookie:shared"],
+  ]);
+  await tab.lookUp("cookie:shared");
+  await press(tab, "Erase cookie:shared");
+  await send(tenant, event("unlink", "login:ann", "cookie:shared"));
+  while ((await resolve(tenant, "login:ben")).size < 2) {
+    await sleep(50, null, { signal: context.signal });
+  }
+  assert.match(await answer(tab, "Erase"), /^The profile has changed/);
+  assert.equal((await resolve(tenant, "login:ben")).size, 2);
+});
 
-  test(`an erasure spares the person who has got the cookie since`, { timeout: 120_000 }, async (context) => {
-    const { tenant, tab } = await withLinks(context, "admin", [
-      ["login:ann", "cookie:shared"],
-      ["login:ben", "cookie:shared"],
-    ]);
-    await tab.lookUp("cookie:shared");
-    await press(tab, "Erase cookie:shared");
-    await send(tenant, event("unlink", "login:ann", "cookie:shared"));
-    while ((await resolve(tenant, "login:ben")).size < 2) {
-      await sleep(50, null, { signal: context.signal });
+test(`an erasure removes no more than the page said`, async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", [...ADA, ["cookie:guest1", "cookie:guest2"]]);
+  await tab.lookUp("login:ada");
+  await press(tab, "Erase and suppress login:ada");
+  await send(tenant, link("login:ada", "cookie:guest1"));
+  assert.match(await answer(tab, "Erase and suppress"), /^The profile has changed/);
+  await tab.navigate(() => tab.closeDialog());
+  await tab.sees("An erasure removes 6 identifiers");
+  assert.match(await tab.act("Erase login:ada"), /^Erased 6 identifiers/);
+});
+
+for (const verb of ["Erase", "Block", "Delete for good"]) {
+  test(`${verb} spares a tenant that was made again`, async (context) => {
+    const name = `remade-${verb[0]?.toLowerCase()}`;
+    const { tenant } = await cluster.newTenant(name);
+    await send(tenant, link("login:ada", "cookie:c1"));
+    const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
+    await tab.sees("Busiest hubs");
+    await tab.navigate(() => tab.page.goto(`${cluster.url(0)}/console/#overview?tenant=${name}`));
+    if (verb === "Delete for good") {
+      await tab.page.getByLabel("Its name, to confirm").fill(name);
+    } else {
+      await tab.lookUp("login:ada");
+      await press(tab, `${verb} login:ada`);
     }
-    assert.match(await answer(tab, "Erase"), /^The profile has changed/);
-    assert.equal((await resolve(tenant, "login:ben")).size, 2);
+    await cluster.call(0, "DELETE", `${tenant}?confirm=${name}`);
+    await cluster.newTenant(name);
+    await send(tenant, link("login:ada", "cookie:c1"));
+
+    await press(tab, verb);
+    assert.match(await tab.page.locator(".notice").last().innerText(), /^The tenant was deleted/);
+    assert.equal((await resolve(tenant, "login:ada")).size, 2);
   });
-
-  test(`an erasure removes no more than the page said`, async (context) => {
-    const { tenant, tab } = await withLinks(context, "admin", [...ADA, ["cookie:guest1", "cookie:guest2"]]);
-    await tab.lookUp("login:ada");
-    await press(tab, "Erase and suppress login:ada");
-    await send(tenant, link("login:ada", "cookie:guest1"));
-    assert.match(await answer(tab, "Erase and suppress"), /^The profile has changed/);
-    await tab.navigate(() => tab.closeDialog());
-    await tab.sees("An erasure removes 6 identifiers");
-    assert.match(await tab.act("Erase login:ada"), /^Erased 6 identifiers/);
-  });
-
-  for (const verb of ["Erase", "Block", "Delete for good"]) {
-    test(`${verb} spares a tenant that was made again`, async (context) => {
-      const name = `remade-${verb[0]?.toLowerCase()}`;
-      const { tenant } = await cluster.newTenant(name);
-      await send(tenant, link("login:ada", "cookie:c1"));
-      const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
-      await tab.sees("Busiest hubs");
-      await tab.navigate(() => tab.page.goto(`${cluster.url(0)}/console/#overview?tenant=${name}`));
-      if (verb === "Delete for good") {
-        await tab.page.getByLabel("Its name, to confirm").fill(name);
-      } else {
-        await tab.lookUp("login:ada");
-        await press(tab, `${verb} login:ada`);
-      }
-      await cluster.call(0, "DELETE", `${tenant}?confirm=${name}`);
-      await cluster.newTenant(name);
-      await send(tenant, link("login:ada", "cookie:c1"));
-
-      await press(tab, verb);
-      assert.match(await tab.page.locator(".notice").last().innerText(), /^The tenant was deleted/);
-      assert.equal((await resolve(tenant, "login:ada")).size, 2);
-    });
 }
 
 test("after erasing several people the page says that they are gone", async (context) => {
@@ -161,8 +160,6 @@ test("a person whom a colleague has just erased can still be suppressed", async 
   const outcome = await answer(tab, "Erase and suppress");
   expectedToFail("the erasure names a profile that has ended", () => assert.doesNotMatch(outcome, /has changed/));
 });
-
-
 
 test("the block of an erased identifier is listed, and can be lifted", async (context) => {
   const { tenant, tab } = await withLinks(context, "admin", ADA);

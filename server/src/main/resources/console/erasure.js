@@ -38,7 +38,6 @@ export class Erasure {
     const members = new Set(subject?.identifiers);
     return subject?.held.flatMap(({ pair }) => pair).filter((end) => !members.has(end)) ?? [];
   }
-
 }
 
 /** @param {unknown} error */

@@ -23,7 +23,7 @@ const ERROR_TITLES = {
   no_answer: "This node did not answer",
 };
 
-const OF_OUTDATED_PAGES = ["unknown_tenant", "tenant_deleted",  "profile_changed"];
+const OF_OUTDATED_PAGES = ["unknown_tenant", "tenant_deleted", "profile_changed"];
 
 /** @param {Tone} tone @param {string} title @param {Child[]} details */
 export function notice(tone, title, ...details) {

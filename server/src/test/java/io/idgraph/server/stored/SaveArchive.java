@@ -42,7 +42,8 @@ class SaveArchive {
         var cluster = new TestCluster(directory, NodeSettings.defaults());
         try {
             TestClient admin = cluster.admin();
-            SaveDirectory.TENANTS.forEach(tenant -> admin.send("PUT", tenant, Story.POLICY).ok());
+            SaveDirectory.TENANTS.forEach(
+                    tenant -> admin.send("PUT", tenant, Story.POLICY).ok());
             admin.send("PUT", SaveDirectory.SPREAD, "{partitions: 4}").ok();
             tell(cluster, Story.ERAS.getFirst());
             admin.send("PUT", "/v1/backup", "{url: '%s'}".formatted(Files.createDirectory(saved.resolve(FOLDER))))
@@ -66,8 +67,13 @@ class SaveArchive {
         for (String scope : List.of("read", "write", "admin")) {
             facts.withObject("keys").put(cluster.newKey(SaveDirectory.WHOLE, scope), scope);
         }
-        JsonNode revoked = admin.post(SaveDirectory.WHOLE + "/keys", "{scope: 'read'}").ok();
-        admin.send("DELETE", SaveDirectory.WHOLE + "/keys/" + revoked.get("key_id").asText(), "{}").ok();
+        JsonNode revoked =
+                admin.post(SaveDirectory.WHOLE + "/keys", "{scope: 'read'}").ok();
+        admin.send(
+                        "DELETE",
+                        SaveDirectory.WHOLE + "/keys/" + revoked.get("key_id").asText(),
+                        "{}")
+                .ok();
         facts.withArray("revoked_keys").add(revoked.get("key"));
         Thread.sleep(REPAIR_MILLIS);
     }

@@ -37,8 +37,12 @@ class SavedArchiveTest {
         try (var cluster = new TestCluster(Files.createTempDirectory("idgraph-restored"), NodeSettings.defaults())) {
             TestClient admin = cluster.admin();
             String verification = "{job: 'verify', url: '%s'}".formatted(archive);
-            TestCluster.await(() -> admin.post("/v1/backup/verify", verification).ok().get("done").asBoolean());
-            assertThat(admin.post("/v1/backup/verify", verification).ok().get("failures")).isEmpty();
+            TestCluster.await(() -> admin.post("/v1/backup/verify", verification)
+                    .ok()
+                    .get("done")
+                    .asBoolean());
+            assertThat(admin.post("/v1/backup/verify", verification).ok().get("failures"))
+                    .isEmpty();
 
             restoreAll(admin, archive);
 
@@ -63,7 +67,10 @@ class SavedArchiveTest {
     }
 
     private static void restoreAll(TestClient admin, Path archive) {
-        String id = admin.post("/v1/restores", "{all: true, url: '%s'}".formatted(archive)).ok().get("id").asText();
+        String id = admin.post("/v1/restores", "{all: true, url: '%s'}".formatted(archive))
+                .ok()
+                .get("id")
+                .asText();
         String progress = "/v1/restores/" + URLEncoder.encode(id, UTF_8);
         TestCluster.await(() -> admin.get(progress).ok().get("done").asBoolean());
         JsonNode end = admin.get(progress).ok();
@@ -72,7 +79,9 @@ class SavedArchiveTest {
 
     /** They leap in a restore, and the feeds begin at its snapshot. */
     private static JsonNode withoutPositions(JsonNode answer) {
-        ((ObjectNode) (answer.isArray() ? answer.get(0) : answer)).remove(List.of("position", "as_of", "cursor", "log_from", "effective_from", "changes_from", "tenant_id"));
+        ((ObjectNode) (answer.isArray() ? answer.get(0) : answer))
+                .remove(List.of(
+                        "position", "as_of", "cursor", "log_from", "effective_from", "changes_from", "tenant_id"));
         return answer;
     }
 }

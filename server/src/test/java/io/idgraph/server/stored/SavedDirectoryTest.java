@@ -65,10 +65,10 @@ class SavedDirectoryTest {
                 assertThat(Answers.shapedLike(saved, upgrade.takenOutOf(Answers.ask(admin, path), saved)))
                         .as(path)
                         .isEqualTo(saved);
-if (path.matches(".*/(log|changes)\\?.*") && saved.hasNonNull("cursor")) {
-admin.get(path + "&cursor=" + saved.get("cursor").asText()).ok();
-}
-});
+                if (path.matches(".*/(log|changes)\\?.*") && saved.hasNonNull("cursor")) {
+                    admin.get(path + "&cursor=" + saved.get("cursor").asText()).ok();
+                }
+            });
             assertThat(admin.get(SaveDirectory.WHOLE).ok().get("shards")).hasSize(1);
             assertThat(admin.get(SaveDirectory.SPREAD).ok().get("shards")).hasSize(4);
             checkKeys(cluster, facts);

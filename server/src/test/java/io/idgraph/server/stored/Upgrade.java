@@ -53,8 +53,8 @@ record Upgrade(JsonNode savedPosition, long position) {
             }
         }
         if (head.path("cursor").asText().matches("[cl]" + position + "-.*")) {
-head.set("cursor", (saved.isArray() ? saved.get(0) : saved).get("cursor"));
-}
-return answer;
+            head.set("cursor", (saved.isArray() ? saved.get(0) : saved).get("cursor"));
+        }
+        return answer;
     }
 }
