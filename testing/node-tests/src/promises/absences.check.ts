@@ -3,6 +3,7 @@ import { readFile, rm } from "node:fs/promises";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually, send } from "./http.js";
+import { outlastTheControlGroup, revokeBehindACut } from "./nodes/minority.js";
 import { Nodes, succeeded } from "./nodes/nodes.js";
 import type { Clients } from "./record/clients.js";
 import { crowd, villages } from "./record/traffic.js";
@@ -142,4 +143,12 @@ test("five nodes do without a witness, and without a new shard's founder", async
     await succeeded(nodes.operate(0, "compare"));
   });
   await trial.conclude([]);
+});
+
+test("a minority stops taking keys, and a majority goes on without the control group", async (context) => {
+  const nodes = await Nodes.start(10, 5, ["--rebuild-after=600"]);
+  context.after(() => nodes.remove());
+  await revokeBehindACut(nodes);
+  await nodes.awaitHealth();
+  await outlastTheControlGroup(nodes);
 });

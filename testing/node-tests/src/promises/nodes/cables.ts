@@ -1,11 +1,11 @@
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
 
-/** Relays that stand in front of the nodes' peer ports, so that one node can be cut off while clients still reach it. */
+/** Relays that stand in front of the nodes' peer ports, so that some can be cut off while clients still reach them. */
 export class Cables {
   private readonly servers: Server[] = [];
   private readonly connections = new Map<Socket, number[]>();
-  private isolated: number | undefined;
+  private isolated: number[] = [];
 
   /** Returns the address that the node should advertise. */
   async lay(node: number, peerPort: number): Promise<string> {
@@ -27,19 +27,23 @@ export class Cables {
     return `127.0.0.1:${(server.address() as AddressInfo).port}`;
   }
 
-  async whileCutOff(node: number, action: () => Promise<unknown>): Promise<void> {
-    this.isolated = node;
+  async whileCutOff(side: number[], action: () => Promise<unknown>): Promise<void> {
+    this.isolated = side;
     for (const [connection, ends] of this.connections) {
-      if (ends.includes(node)) {
+      if (this.crossesTheCut(ends)) {
         connection.destroy();
       }
     }
     await action();
-    this.isolated = undefined;
+    this.isolated = [];
+  }
+
+  private crossesTheCut(ends: number[]): boolean {
+    return ends.filter((end) => this.isolated.includes(end)).length === 1;
   }
 
   private relay(caller: Socket, hello: Buffer, ends: number[], peerPort: number): void {
-    if (this.isolated !== undefined && ends.includes(this.isolated)) {
+    if (this.crossesTheCut(ends)) {
       caller.destroy();
       return;
     }

@@ -96,6 +96,16 @@ export async function overwriteDiskBesideLaggard(nodes: Nodes, node: number, isR
 
 /** Restarts the nodes one by one at new addresses, behind relays, and then cuts a tenant's leader off. */
 export async function cutOffLeader(nodes: Nodes, tenant: string): Promise<void> {
+  const cables = await layCables(nodes);
+  const leader = await nodes.leaderOf(tenant);
+  await cables.whileCutOff([leader], async () => {
+    const read = send(`${nodes.url(leader)}/v1/tenants/${tenant}`, nodes.key);
+    await sleep(LONG_OUTAGE_MS);
+    assert.equal((await read).status, 503, "a node that is cut off cannot know the newest position");
+  });
+}
+
+export async function layCables(nodes: Nodes): Promise<Cables> {
   const cables = new Cables();
   for (const node of nodes.all()) {
     await nodes.kill(node);
@@ -104,12 +114,7 @@ export async function cutOffLeader(nodes: Nodes, tenant: string): Promise<void> 
     await nodes.up(nodes.size, [`--peer-port=${port}`, `--advertise=${await cables.lay(node, port)}`]);
   }
   await nodes.awaitHealth();
-  const leader = await nodes.leaderOf(tenant);
-  await cables.whileCutOff(leader, async () => {
-    const read = send(`${nodes.url(leader)}/v1/tenants/${tenant}`, nodes.key);
-    await sleep(LONG_OUTAGE_MS);
-    assert.equal((await read).status, 503, "a node that is cut off cannot know the newest position");
-  });
+  return cables;
 }
 
 /**

@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
@@ -31,7 +32,14 @@ public final class Tenant {
 
     private record LogPage(List<LogEntry> events) {}
 
-    private record QuotaSet(Quota quota) {}
+    /** A quota as it is now, and the nodes that have not confirmed it, which may still go by the old one. */
+    public record QuotaSet(Quota quota, List<String> unconfirmedNodes) {
+        /** A node before release 0.6.0 names none. */
+        public QuotaSet(Quota quota, @Nullable List<String> unconfirmedNodes) {
+            this.quota = quota;
+            this.unconfirmedNodes = Objects.requireNonNullElse(unconfirmedNodes, List.of());
+        }
+    }
 
     private record Explanation(List<String> path) {}
 
@@ -105,7 +113,12 @@ public final class Tenant {
 
     /** Replaces all three limits. It needs the cluster's admin key. */
     public Quota setQuota(Quota quota) {
-        return call(Request.of("PUT", "quota").withJson(quota), QuotaSet.class).quota();
+        return changeQuota(quota).quota();
+    }
+
+    /** The same, and it tells which nodes have not confirmed the change. */
+    public QuotaSet changeQuota(Quota quota) {
+        return call(Request.of("PUT", "quota").withJson(quota), QuotaSet.class);
     }
 
     public Keys keys() {

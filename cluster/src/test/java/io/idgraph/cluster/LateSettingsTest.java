@@ -1,5 +1,7 @@
 package io.idgraph.cluster;
 
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.KeyHash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Quota;
@@ -13,9 +15,7 @@ import io.idgraph.simulated.NetworkConditions;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quota or backup setting never undoes one that was sent after it. */
 class LateSettingsTest extends BackupFixture {
@@ -71,16 +71,22 @@ class LateSettingsTest extends BackupFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "tenants serve without the control group", withExceptions = AssertionError.class)
-    void aNodeThatCannotReachTheControlGroupKeepsNoOldQuota() {
+    void aNodeThatCannotReachTheControlGroupIsNamedAndServesNobodyByTheOldQuota() {
+        KeyHash key = KeyHash.of("a key");
+        cluster.call("n0", _ -> cluster.administration("n0").createKey("shop", key, KeyScope.WRITE, ""));
         cluster.world.runFor(2_000);
         cluster.world.network().isolate(List.of("n2"));
         cluster.world.runFor(3_000);
+        assertThat(unconfirmedOfQuota(5)).containsExactly("n2");
 
-        cluster.call("n0", _ -> cluster.node("n0").metering().setQuota(tenant, limitOf(5), Sent.ago(0)));
-
-        assertThat(Stream.ofNullable(cluster.administration("n2").cachedTenant("shop")))
-                .allMatch(known -> known.quota().identifiers() == 5);
+        cluster.world.runFor(20_000);
+        assertThat(cluster.administration("n2").cachedKey(key)).isNull();
+        cluster.world.network().heal();
+        assertThat(cluster.world.runUntil(() -> cluster.administration("n2").cachedKey(key) != null, 5_000))
+                .isTrue();
+        assertThat(cluster.administration("n2").cachedTenant("shop").quota().identifiers())
+                .isEqualTo(5);
+        assertThat(unconfirmedOfQuota(6)).isEmpty();
     }
 
     @Test
@@ -97,6 +103,11 @@ class LateSettingsTest extends BackupFixture {
     private Failure setQuota(String node, TenantEntry of, long identifiers, long ageMillis) {
         return cluster.failureOf(
                 node, _ -> cluster.node(node).metering().setQuota(of, limitOf(identifiers), Sent.ago(ageMillis)));
+    }
+
+    private List<String> unconfirmedOfQuota(long identifiers) {
+        return cluster.call("n0", _ -> cluster.node("n0").metering().setQuota(tenant, limitOf(identifiers), Sent.ago(0)))
+                .unconfirmedNodes();
     }
 
     private static Quota limitOf(long identifiers) {

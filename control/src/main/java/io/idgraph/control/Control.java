@@ -1,5 +1,6 @@
 package io.idgraph.control;
 
+import io.idgraph.control.node.KeyLease;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Directory;
@@ -88,6 +89,7 @@ public final class Control {
     private final LoadMeter meter;
     private final Heartbeats heartbeats;
     private final ClusterClock clock;
+    private final KeyLease lease;
     private final PeerWatch peers;
     private final Identity identity;
     private final IdentityScreen screen;
@@ -134,13 +136,14 @@ public final class Control {
         directory = new LocalDirectory(
                 loop, clock, meter, copy, link, news, () -> coordinator != null && coordinator.isLeading());
         heartbeats = new Heartbeats(loop, settings, copy, link, news, problems, meter);
+        lease = new KeyLease(loop, identity, copy, link, news);
         var absences = new Absences(loop, copy, link);
-        administration = new LocalAdministration(loop, copy, link, directory, heartbeats, absences, gathering);
+        administration = new LocalAdministration(loop, copy, link, directory, heartbeats, absences, lease, gathering);
 
         peers = new PeerWatch(platform, calls, copy, link, news, clock, absences);
         retiredCallers = new RetiredCallers(copy, heartbeats);
         calls.consult(retiredCallers);
-        readiness = new Readiness(loop, heartbeats, peers, clock);
+        readiness = new Readiness(loop, heartbeats, peers, clock, lease);
         problems.addSource(identity::problems);
         problems.addSource(gathering::problems);
         problems.addSource(copy::problems);
@@ -207,6 +210,7 @@ public final class Control {
             identity.learnUpgradeMark(copy.catalog().mark());
             retiredCallers.tick();
         });
+        lease.start();
         readiness.start(local);
     }
 
@@ -277,7 +281,7 @@ public final class Control {
     private CompletableFuture<ByteWriter> answer(String from, ByteReader in) {
         Ask ask = in.constant(Ask.values());
         long knownVersion = in.varint();
-        if (ask == Ask.CLOCK || ask == Ask.FETCH) {
+        if (ask == Ask.CLOCK || ask == Ask.FETCH || ask == Ask.CONFIRM) {
             news.heardOf(from, knownVersion);
         }
         return switch (ask) {
@@ -285,6 +289,7 @@ public final class Control {
                 CompletableFuture.completedFuture(
                         clock.reading(new ByteWriter().varint(copy.catalog().version())));
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
+            case CONFIRM -> CompletableFuture.completedFuture(lease.answer(knownVersion));
             case PIECE -> CompletableFuture.completedFuture(link.piece(copy.catalog(), knownVersion, in));
             case LEADERS_PIECE ->
                 CompletableFuture.completedFuture(link.piece(requireLeading().catalog(), knownVersion, in));

@@ -1,5 +1,7 @@
 package io.idgraph.control;
 
+import io.idgraph.simulated.NetworkConditions;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +16,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockZonesTest {
     private static final long HOUR = 3_600_000;
@@ -92,7 +93,6 @@ class ClockZonesTest {
     }
 
     @Test
-    @ExpectedToFail("events are dated by the clocks that a node hears")
     void wrongClocksThatHearOnlyEachOtherDateNothing() {
         cluster.up(5);
         world.machines().forEach(Machine::kill);
@@ -102,7 +102,39 @@ class ClockZonesTest {
         }
         world.runFor(20_000);
 
-        assertThatThrownBy(() -> cluster.control("n0").health().nowMillis()).isInstanceOf(ServiceException.class);
+        assertThat(cluster.control("n0").health().sureMillis()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void aNodeThatHasJustBecomeReadyIsSureOfTheTime(int restarted) {
+        cluster.up(restarted < 5 ? 3 : 5);
+        world.machines().forEach(Machine::kill);
+        List<String> nodes = IntStream.range(0, restarted).mapToObj(i -> "n" + i).toList();
+        for (String node : nodes) {
+            cluster.start(node);
+            world.runFor(node.equals(nodes.getLast()) ? 0 : 130);
+        }
+
+        assertThat(world.runUntil(
+                        () -> nodes.stream()
+                                .map(node -> cluster.control(node).health())
+                                .anyMatch(health ->
+                                        health.isReady() && health.sureMillis().isEmpty()),
+                        20_000))
+                .isFalse();
+        assertThat(nodes).allMatch(node -> cluster.control(node).health().isReady());
+    }
+
+    /** The clocks are polled again every ten minutes. */
+    @Test
+    void answersThatComeTooLateUndoNoVerdict() {
+        cluster.up(3);
+        world.runFor(590_000);
+        world.network().setConditions(new NetworkConditions(300_000, 300_000, 0, 0, 1, 1));
+
+        assertThat(world.runUntil(() -> cluster.control("n0").health().sureMillis().isEmpty(), 30_000))
+                .isFalse();
     }
 
     @Test

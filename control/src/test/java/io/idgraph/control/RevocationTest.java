@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */
 class RevocationTest {
@@ -61,7 +60,6 @@ class RevocationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "keys work without the control group", withExceptions = AssertionError.class)
     void twoNodesThatAreCutOffTogetherTakeNoRevokedKey() {
         start(1, 5);
         world.network().isolate(List.of("n3", "n4"));

@@ -2,6 +2,7 @@ package io.idgraph.server;
 
 import io.idgraph.control.api.NodeHealth;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,5 +29,10 @@ record LoopHealth(NodeHealth own, List<NodeLoop> loops) implements NodeHealth {
     @Override
     public long nowMillis() {
         return own.nowMillis();
+    }
+
+    @Override
+    public OptionalLong sureMillis() {
+        return own.sureMillis();
     }
 }

@@ -135,6 +135,11 @@ public final class TenantCommand {
             });
             return Request.of("PUT", "quota").withJson(limits);
         }
+
+        @Override
+        int exitCodeOf(JsonNode answer) {
+            return Removal.OF_QUOTA.report(answer, terminal);
+        }
     }
 
     @Command(

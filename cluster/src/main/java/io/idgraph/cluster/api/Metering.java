@@ -1,5 +1,6 @@
 package io.idgraph.cluster.api;
 
+import java.util.List;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.TimeLimit;
@@ -24,8 +25,10 @@ public interface Metering {
     /** Takes the number of lookups that were answered. It may be kept. */
     IntConsumer lookupCounter(TenantEntry tenant);
 
-    /** Gives the quota as it is after the change. */
-    CompletableFuture<Quota> setQuota(TenantEntry tenant, Quota change, TimeLimit limit);
+    /** A quota as it is after a change, and the nodes that may still go by the old one. */
+    record QuotaSet(Quota quota, List<String> unconfirmedNodes) {}
+
+    CompletableFuture<QuotaSet> setQuota(TenantEntry tenant, Quota change, TimeLimit limit);
 
     /** Asks every shard. Never fails. */
     CompletableFuture<UsageSurvey> usage(TimeLimit limit);

@@ -27,8 +27,13 @@ public record BackupContext(
         return directory.backups();
     }
 
+    /** A date that is too early would let it replace the snapshot that the window of restores begins with. */
     SnapshotId newSnapshotId(long cluster, TenantEntry tenant) {
-        return SnapshotId.begin(cluster, tenant.lineage().id(), directory.lateMillis(), loop.random());
+        long now = directory
+                .sureMillis()
+                .orElseThrow(() -> new ServiceException(
+                        Failure.UNAVAILABLE, "too few of the cluster's clocks confirm the time to date it by"));
+        return SnapshotId.begin(cluster, tenant.lineage().id(), now, loop.random());
     }
 
     /** Whether the cluster still writes to this folder. A leader that was paused does not know without asking. */

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.cluster.archive.SnapshotId;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
@@ -57,7 +58,9 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
     }
 
     private CompletableFuture<SavedSnapshot> takeLone(TenantEntry tenant, Archive archive, long cluster) {
-        var id = context.newSnapshotId(cluster, tenant);
+        // Nothing is pruned there, so any clock will do.
+        var id = SnapshotId.begin(
+                cluster, tenant.lineage().id(), context.directory().lateMillis(), context.loop().random());
         return context.taker()
                 .take(tenant, archive.url(), id, LogExtent.UNKNOWN, false)
                 .thenApply(SnapshotManifest::saved);

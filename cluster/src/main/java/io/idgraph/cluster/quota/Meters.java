@@ -85,13 +85,13 @@ public final class Meters implements Metering {
     }
 
     @Override
-    public CompletableFuture<Quota> setQuota(TenantEntry tenant, Quota change, TimeLimit limit) {
-        return directory.setQuota(tenant.id(), change, limit).thenApply(_ -> {
+    public CompletableFuture<QuotaSet> setQuota(TenantEntry tenant, Quota change, TimeLimit limit) {
+        return directory.setQuota(tenant.id(), change, limit).thenApply(unconfirmed -> {
             TenantEntry changed = directory.cachedTenant(tenant.id());
             if (changed == null) {
                 throw new ServiceException(Failure.UNAVAILABLE, "the tenant has just been deleted or replaced");
             }
-            return changed.quota();
+            return new QuotaSet(changed.quota(), unconfirmed);
         });
     }
 

@@ -7,7 +7,6 @@ import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
     @Test
@@ -16,16 +15,6 @@ class RetentionTest {
 
         assertThat(weekUpTo(306, true).expiredAmong(saved)).isZero();
         assertThat(weekUpTo(308, true).expiredAmong(saved)).isOne();
-    }
-
-    @Test
-    @ExpectedToFail(value = "nothing tells how much later it was taken", withExceptions = AssertionError.class)
-    void norTheOneThatTheWindowBeginsWith() {
-        var fromNoonOfDay300 = new Retention(307 * DAY_MILLIS + DAY_MILLIS / 2, 7 * DAY_MILLIS, true);
-        SavedSnapshot ofDay301 = snapshot(100, 2);
-
-        assertThat(fromNoonOfDay300.expiredAmong(List.of(snapshot(300, 1), ofDay301)))
-                .isZero();
     }
 
     @Test

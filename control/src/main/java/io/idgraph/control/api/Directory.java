@@ -35,8 +35,8 @@ public interface Directory {
     /** Whether any tenant's quota {@linkplain Quota#limitsWrites limits its writes}. Any thread. */
     boolean hasWriteQuota();
 
-    /** Completes once the nodes that answer have the change. Does nothing if the tenant is gone. */
-    CompletableFuture<Void> setQuota(int tenant, Quota change, TimeLimit call);
+    /** Gives the nodes that have not confirmed the change. Does nothing if the tenant is gone. */
+    CompletableFuture<List<String>> setQuota(int tenant, Quota change, TimeLimit call);
 
     /** How many loops the cluster's nodes have in all. */
     int loopCount();

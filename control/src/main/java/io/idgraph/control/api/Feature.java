@@ -4,6 +4,8 @@ package io.idgraph.control.api;
 public enum Feature {
     /** Tenants come under the sixth edition of the matching rules. */
     SIXTH_EDITION(Levels.THIRD),
+    /** A node takes keys only while its copy of the catalog was lately confirmed, if need be by its peers. */
+    KEY_LEASE(Levels.THIRD),
 
     /** A request to recover a tenant can accept that erasures are lost. */
     LOST_ERASURES_CONSENT(Levels.THIRD);

@@ -1,5 +1,6 @@
 package io.idgraph.control.api;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a node knows of its own fitness to serve. Any thread may ask. */
@@ -27,4 +28,7 @@ public interface NodeHealth {
      * round trip. Fails with {@code UNAVAILABLE} while there is no telling whose clock is right.
      */
     long nowMillis();
+
+    /** The same, if most of the whole cluster's clocks have confirmed it, and not only those that this node hears. */
+    OptionalLong sureMillis();
 }

@@ -29,7 +29,7 @@ public enum Ask {
     /** To any node: it fails unless its release can run at the level named. */
     SUPPORTS_LEVEL,
 
-    /** To the control leader, like all below: an update that has everything committed before the call. */
+    /** To the control leader, like those below that do not say otherwise: an update that has everything committed before the call. */
     REFRESH,
     /** Only the update, after one that was cut short. */
     MORE_CHANGES,
@@ -43,7 +43,9 @@ public enum Ask {
     CREATE_KEY,
     REVOKE_KEY,
     DECOMMISSION,
-    VIEW;
+    VIEW,
+    /** To any node, from level 3: whether it has a vote on the caller's copy being current, and the age of its own lease. */
+    CONFIRM;
 
     public Method method() {
         return switch (this) {

@@ -33,8 +33,8 @@ public final class Absences {
     }
 
     /** May be called from any thread. Others can wake before the loop does, so they read the clock themselves. */
-    boolean mayHaveMissedNews() {
-        return hasStoodStill() || !asked.isDone();
+    boolean mayHaveMissedNews(long millis) {
+        return hasStoodStill(millis) || !asked.isDone();
     }
 
     /** Completes once the control leader, or else some peers, have had a fair chance to tell what was missed. */
@@ -59,14 +59,14 @@ public final class Absences {
     /** To be called several times a second. */
     void tick() {
         // In this order, so that no thread sees the new tick without the questions.
-        if (hasStoodStill()) {
+        if (hasStoodStill(loop.millis())) {
             askAround();
         }
         lastTick = loop.millis();
     }
 
-    private boolean hasStoodStill() {
-        return loop.millis() - lastTick > STILL_MILLIS_MAX;
+    private boolean hasStoodStill(long millis) {
+        return millis - lastTick > STILL_MILLIS_MAX;
     }
 
     private List<String> peers() {

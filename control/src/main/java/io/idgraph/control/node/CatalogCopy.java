@@ -158,8 +158,13 @@ public final class CatalogCopy {
         awaitedVersion = Math.max(awaitedVersion, version);
     }
 
+    /** Whether it has refused an update from another history, and so stays behind whatever it is told. */
+    boolean isForked() {
+        return forkedVersion == catalog.version();
+    }
+
     public List<Problem> problems() {
-        return forkedVersion == catalog.version()
+        return isForked()
                 ? List.of(new Problem(
                         IdentityScreen.FORKED_HISTORY,
                         "its directory has changes that the control group has lost. " + IdentityScreen.FORK_REMEDY))

@@ -27,10 +27,16 @@ final class ClockJury {
     private static final long RETRY_MILLIS = 1_000;
     private static final long REST_MILLIS = 600_000;
 
+    /** At first the node is not ready without a verdict, and its peers may be only a moment behind. */
+    private static final long STARTING_MILLIS = 10_000;
+
+    private static final long STARTING_RETRY_MILLIS = 200;
+
     private final Loop loop;
     private final Calls calls;
     private final CatalogCopy copy;
     private final ClusterClock clock;
+    private final long startedAt;
     private long polledAt = Long.MIN_VALUE / 2;
 
     ClockJury(Loop loop, Calls calls, CatalogCopy copy, ClusterClock clock) {
@@ -38,10 +44,12 @@ final class ClockJury {
         this.calls = calls;
         this.copy = copy;
         this.clock = clock;
+        startedAt = loop.millis();
     }
 
     void tick() {
-        if (loop.millis() - polledAt < (clock.isConfirmed() ? REST_MILLIS : RETRY_MILLIS)) {
+        long retryMillis = loop.millis() - startedAt < STARTING_MILLIS ? STARTING_RETRY_MILLIS : RETRY_MILLIS;
+        if (loop.millis() - polledAt < (clock.isConfirmed() ? REST_MILLIS : retryMillis)) {
             return;
         }
         List<NodeInfo> jurors = jurors();
@@ -56,7 +64,7 @@ final class ClockJury {
         List<String> zones = jurors.stream().map(NodeInfo::zone).toList();
         Futures.onSuccess(
                 Futures.all(answers),
-                _ -> takeVerdict.accept(voices.isEmpty() ? null : new ClockVote(voices, zones).result()));
+                _ -> takeVerdict.accept(new ClockVote(voices, zones)));
     }
 
     private CompletableFuture<Void> hear(NodeInfo juror, List<ClockVote.Voice> voices) {

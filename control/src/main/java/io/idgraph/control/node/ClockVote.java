@@ -54,13 +54,17 @@ final class ClockVote {
                         .filter(other -> other.span().isNear(one.span().middle()))
                         .toList())
                 .max(Comparator.comparingLong(this::weightOf).thenComparingInt(List::size))
-                .orElseThrow();
+                .orElse(List.of());
         long lead = 2 * weightOf(agreeing)
                 - zonesOfAll.stream().mapToLong(this::weightIn).sum();
         // Of two zones neither outweighs the other, but a single clock is still outvoted.
         boolean hasMajority =
                 lead > 0 || (lead == 0 && agreeing.size() > 1 && agreeing.size() == zonesOfAll.size() - 1);
         return hasMajority ? new Span(median(agreeing, Span::least), -median(agreeing, span -> -span.most())) : null;
+    }
+
+    boolean disputes(Span time) {
+        return voices.stream().anyMatch(voice -> !time.isNear(voice.span().middle()));
     }
 
     /** The lower one, if there are two. */

@@ -32,21 +32,24 @@ public final class ClusterClock {
     private static final long MILLIS_PER_DRIFT = 2_000;
 
     private static final long SILENT_MILLIS_WHEN_DEAD = 10_000;
-    private static final long UNSURE_MILLIS_WHEN_LISTED = 60_000;
+    private static final long UNSURE_MILLIS_WHEN_LISTED = 15_000;
 
     private final Loop loop;
     private final String zone;
     private final Map<String, Reading> readings = new TreeMap<>();
     private volatile ClockVote.@Nullable Span agreed;
+    private volatile ClockVote.@Nullable Span agreedIfSure;
     private ClockVote.@Nullable Span ofPeers;
     private boolean hasMajority;
     private @Nullable Verdict verdict;
     private long sureAtMillis;
 
-    /** The whole cluster's time. It counts only while the peers show what they showed then, and so no clock was set. */
+    /** The whole cluster's time. It counts while the peers show that, or what they showed then, and so no clock was set. */
     private record Verdict(ClockVote.Span span, ClockVote.@Nullable Span ofPeers) {
         boolean holdsFor(ClockVote.@Nullable Span now) {
-            return ofPeers == null ? now == null : now != null && ofPeers.isNear(now.middle());
+            return now == null
+                    ? ofPeers == null
+                    : span.isNear(now.middle()) || (ofPeers != null && ofPeers.isNear(now.middle()));
         }
     }
 
@@ -70,6 +73,10 @@ public final class ClusterClock {
         if (span == null) {
             throw new ServiceException(Failure.UNAVAILABLE, "this node cannot tell whether its clock is right");
         }
+        return timeWithin(span);
+    }
+
+    private long timeWithin(ClockVote.Span span) {
         long before = loop.millis();
         long own = loop.wallMillis();
         long after = loop.millis();
@@ -89,9 +96,10 @@ public final class ClusterClock {
                         .reduce(ownOffset(), Math::max);
     }
 
-    /** The time, if most of the whole cluster's clocks show it. */
+    /** The time, if most of the whole cluster's clocks show it. Any thread. */
     OptionalLong sureMillis() {
-        return ofCluster() == null ? OptionalLong.empty() : agreedMillis();
+        ClockVote.Span span = agreedIfSure;
+        return span == null ? OptionalLong.empty() : OptionalLong.of(timeWithin(span));
     }
 
     /** Whether the peers' time is the whole cluster's. */
@@ -100,11 +108,16 @@ public final class ClusterClock {
         return sure != null && ofPeers != null && sure.isNear(ofPeers.middle());
     }
 
-    /** The result takes what most of the cluster's clocks show, if anything. */
-    Consumer<ClockVote.@Nullable Span> beginPoll() {
+    /** The result takes the cluster's vote. Clocks that are silent or slow to answer make no verdict, and undo none. */
+    Consumer<ClockVote> beginPoll() {
         ClockVote.Span before = ofPeers;
-        return span -> {
-            verdict = span == null ? null : new Verdict(span, before);
+        return vote -> {
+            ClockVote.Span span = vote.result();
+            if (span != null) {
+                verdict = new Verdict(span, before);
+            } else if (verdict != null && vote.disputes(verdict.span())) {
+                verdict = null;
+            }
             settle();
         };
     }
@@ -123,7 +136,8 @@ public final class ClusterClock {
                     ? List.of()
                     : List.of(new Problem(
                             "clock",
-                            "too few of the cluster's clocks confirm its time, so expiry, purges and pruning wait."
+                            "too few of the cluster's clocks confirm its time, so events without a ts get 503,"
+                                    + " and expiry, purges, snapshots and pruning wait."
                                     + " Start or decommission the nodes that are down, or set the clocks"));
         }
         ClockVote.Span span = agreed;
@@ -224,6 +238,7 @@ public final class ClusterClock {
     private void settle() {
         ClockVote.Span sure = ofCluster();
         agreed = sure == null || isConfirmed() ? ofPeers : sure;
+        agreedIfSure = sure == null ? null : agreed;
         if (sure != null) {
             sureAtMillis = loop.millis();
         } else {

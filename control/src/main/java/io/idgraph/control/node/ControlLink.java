@@ -171,7 +171,7 @@ public final class ControlLink {
         return askPeer(peer, ask, body, ROUND_MILLIS);
     }
 
-    private CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body, long millis) {
+    CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body, long millis) {
         long deadline = loop.millis() + millis;
         return calls.call(
                         peer,
@@ -216,6 +216,12 @@ public final class ControlLink {
         return copy.catalog().nodes().stream()
                 .filter(node -> !node.isRetired())
                 .map(NodeEntry::id)
+                .toList();
+    }
+
+    /** A node that was retired behind a cut does not know it, and so still trusts its copy. */
+    List<String> mayServe() {
+        return Stream.concat(members().stream(), copy.catalog().unconfirmedLeavers().stream())
                 .toList();
     }
 

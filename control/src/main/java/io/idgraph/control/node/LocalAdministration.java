@@ -55,6 +55,7 @@ public final class LocalAdministration implements Administration {
     private final LocalDirectory directory;
     private final Heartbeats heartbeats;
     private final Absences absences;
+    private final KeyLease lease;
     private final Gathering gathering;
     private final CompletableFuture<Void> firstContact;
     private final TimeLimit limit;
@@ -68,8 +69,9 @@ public final class LocalAdministration implements Administration {
             LocalDirectory directory,
             Heartbeats heartbeats,
             Absences absences,
+            KeyLease lease,
             Gathering gathering) {
-        this(loop, copy, link, directory, heartbeats, absences, gathering, TimeLimit.NONE);
+        this(loop, copy, link, directory, heartbeats, absences, lease, gathering, TimeLimit.NONE);
     }
 
     private LocalAdministration(
@@ -79,6 +81,7 @@ public final class LocalAdministration implements Administration {
             LocalDirectory directory,
             Heartbeats heartbeats,
             Absences absences,
+            KeyLease lease,
             Gathering gathering,
             TimeLimit limit) {
         this.limit = limit;
@@ -88,19 +91,22 @@ public final class LocalAdministration implements Administration {
         this.directory = directory;
         this.heartbeats = heartbeats;
         this.absences = absences;
+        this.lease = lease;
         this.gathering = gathering;
         this.firstContact = heartbeats.firstContact();
     }
 
     @Override
     public Administration within(TimeLimit ofRequest) {
-        return new LocalAdministration(loop, copy, link, directory, heartbeats, absences, gathering, ofRequest);
+        return new LocalAdministration(loop, copy, link, directory, heartbeats, absences, lease, gathering, ofRequest);
     }
 
     @Override
     public @Nullable KeyEntry cachedKey(KeyHash hash) {
+        long now = loop.millis();
+        boolean isCurrent =
+                firstContact.isDone() && lease.holdsAt(now) && !absences.mayHaveMissedNews(now) && !copy.isOutsider();
         Catalog catalog = copy.catalog();
-        boolean isCurrent = firstContact.isDone() && !absences.mayHaveMissedNews() && !copy.isOutsider();
         return isCurrent && whyKeysWait(catalog) == null ? catalog.keys().find(hash) : null;
     }
 
@@ -133,6 +139,8 @@ public final class LocalAdministration implements Administration {
         long deadline = deadline();
         return link.await(firstContact, deadline)
                 .thenCompose(_ -> link.await(absences.madeUpFor(), deadline))
+                .thenCompose(_ -> link.await(lease.settled(), deadline))
+                .thenRun(lease::require)
                 .thenCompose(_ -> cachedKey(hash) != null
                         ? firstContact
                         : link.refreshUnless(() -> cachedKey(hash) != null, deadline))
@@ -175,12 +183,9 @@ public final class LocalAdministration implements Administration {
                         .thenCompose(_ -> spreadRevocation(hash)));
     }
 
-    /** A node that was retired behind a cut does not know it, and so still trusts its copy. */
     private CompletableFuture<List<String>> spreadRevocation(KeyHash hash) {
-        List<String> nodes = Stream.concat(link.members().stream(), copy.catalog().unconfirmedLeavers().stream())
-                .toList();
         long deadline = Math.min(loop.millis() + ControlLink.SPREAD_MILLIS, deadline() - ANSWER_MILLIS);
-        return link.spread(nodes, Ask.DROP_KEY, hash::writeTo, deadline);
+        return link.spread(link.mayServe(), Ask.DROP_KEY, hash::writeTo, deadline);
     }
 
     @Override
@@ -345,6 +350,7 @@ public final class LocalAdministration implements Administration {
     }
 
     private KeyEntry require(KeyHash hash) {
+        lease.require();
         String obstacle = whyKeysWait(copy.catalog());
         if (obstacle != null) {
             throw new ServiceException(Failure.UNAVAILABLE, obstacle);

@@ -34,9 +34,6 @@ public final class LocalDirectory implements Directory {
     /** Kept back from a call, so that it fails with the reason and not with a timeout. */
     private static final long LAST_CREATION_MILLIS = 500;
 
-    /** A node that misses the news has it with its next heartbeat. */
-    private static final long QUOTA_SPREAD_MILLIS = 250;
-
     private final Loop loop;
     private final CatalogCopy copy;
     private final ControlLink link;
@@ -112,7 +109,7 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
-    public CompletableFuture<Void> setQuota(int tenant, Quota change, TimeLimit call) {
+    public CompletableFuture<List<String>> setQuota(int tenant, Quota change, TimeLimit call) {
         long deadline = loop.millis() + call.millisLeft();
         return settings()
                 .commit(tenant, new Change.QuotaSet(tenant, change), call, deadline)
@@ -120,11 +117,10 @@ public final class LocalDirectory implements Directory {
                 .thenCompose(now -> now != null && !now.quota().with(change).equals(now.quota())
                         ? SettingChanges.overtaken()
                         : link.spread(
-                                link.members(),
+                                link.mayServe(),
                                 Ask.CATCH_UP,
                                 _ -> {},
-                                loop.millis() + Math.min(QUOTA_SPREAD_MILLIS, (deadline - loop.millis()) / 2)))
-                .thenAccept(_ -> {});
+                                loop.millis() + Math.min(ControlLink.SPREAD_MILLIS, (deadline - loop.millis()) / 2)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.idgraph.control.node;
 
+import java.util.stream.Stream;
+import java.util.OptionalLong;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
@@ -23,13 +25,19 @@ public final class Readiness implements NodeHealth {
     /** Longer than an election takes. */
     private static final long LEADERLESS_MILLIS = 3_000;
 
-    /** How long a starting node, having read its disk, waits for replicas that it can serve without. */
+    /** How long a starting node, having read its disk, waits for replicas and clocks that it can serve without. */
     private static final long CATCH_UP_MILLIS = 10_000;
+
+    private static final Problem MINORITY = new Problem(
+            "minority",
+            "it reaches neither the control leader nor most of the nodes, so every key but the cluster's admin key"
+                    + " gets 503. Mend the network, or start the nodes that are down");
 
     private final Loop loop;
     private final Heartbeats heartbeats;
     private final PeerWatch peers;
     private final ClusterClock clock;
+    private final KeyLease lease;
     private volatile @Nullable String obstacle = "this node is starting";
     private volatile boolean leaving;
     private BooleanSupplier listens = () -> true;
@@ -37,7 +45,8 @@ public final class Readiness implements NodeHealth {
     private boolean warm;
     private long catchUpEnd;
 
-    public Readiness(Loop loop, Heartbeats heartbeats, PeerWatch peers, ClusterClock clock) {
+    public Readiness(Loop loop, Heartbeats heartbeats, PeerWatch peers, ClusterClock clock, KeyLease lease) {
+        this.lease = lease;
         this.loop = loop;
         this.heartbeats = heartbeats;
         this.peers = peers;
@@ -64,7 +73,7 @@ public final class Readiness implements NodeHealth {
 
     @Override
     public @Nullable String whyNotReady() {
-        return leaving ? "this node is stopping" : isCutOff() ? CUT_OFF : obstacle;
+        return leaving ? "this node is stopping" : isCutOff() ? CUT_OFF : lease.hasLapsed() ? KeyLease.LAPSED : obstacle;
     }
 
     @Override
@@ -82,9 +91,18 @@ public final class Readiness implements NodeHealth {
         return clock.nowMillis();
     }
 
+    @Override
+    public OptionalLong sureMillis() {
+        return clock.sureMillis();
+    }
+
     public List<Problem> problems() {
-        return warm && isCutOff()
-                ? List.of(new Problem("cut_off", "it hears from no other node, and answers 503"))
+        if (warm && isCutOff()) {
+            return List.of(new Problem("cut_off", "it hears from no other node, and answers 503"));
+        }
+        return lease.hasLapsed()
+                ? Stream.concat(diskProblems.get().stream(), Stream.of(MINORITY))
+                        .toList()
                 : diskProblems.get();
     }
 
@@ -100,6 +118,9 @@ public final class Readiness implements NodeHealth {
             }
             if (!replicas.allWithin(CAUGHT_UP_MILLIS) && loop.millis() < catchUpEnd) {
                 return "this node is catching up";
+            }
+            if (clock.sureMillis().isEmpty() && loop.millis() < catchUpEnd) {
+                return "this node is comparing its clock with the others'";
             }
             if (!listens.getAsBoolean()) {
                 return "this node is starting";

@@ -12,6 +12,7 @@ import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.Submission;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -47,6 +48,11 @@ final class EventIntake {
     /** The time of receipt. */
     long nowMillis() {
         return health.nowMillis();
+    }
+
+    ReceiptTime receiptTime() {
+        OptionalLong sure = health.sureMillis();
+        return new ReceiptTime(sure.orElseGet(health::nowMillis), sure.isPresent());
     }
 
     /** "native" or "segment". */

@@ -213,13 +213,14 @@ final class IntakeCalls {
             if (EventIntake.hasWriteKey(call)) {
                 tenants.quotas().checkBeforeLinks(tenant.entry());
             }
-            long now = intake.nowMillis();
+            ReceiptTime receipt = intake.receiptTime();
+            long now = receipt.millis();
             Upgrades upgrades = source.equals("segment") ? service.upgradesOf(tenant.entry()) : Upgrades.NONE;
             var recipient = new Recipient(call.tenant(), tenant.spelling(), upgrades);
             var parser = new EventParser(body.array(), body.length(), recipient, now)
                     .from(EventIntake.originOf(call, now))
                     .atLevel(intake.level());
-            return intake.parse(call, body.length(), () -> parse.apply(parser))
+            return intake.parse(call, body.length(), () -> receipt.requireDated(parse.apply(parser)))
                     .thenCompose(sent -> write(call, ticket, tenant, sent)
                             .thenApply(outcomes -> intake.saved(call, tenant.entry(), sent, outcomes, source, now)))
                     .thenCompose(saved -> {

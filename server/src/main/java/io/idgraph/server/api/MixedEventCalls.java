@@ -35,7 +35,8 @@ final class MixedEventCalls {
     private CompletableFuture<Response> events(Call call) {
         long timeoutMillis = call.timeoutMillis();
         String source = EventIntake.formatOf(call);
-        long now = intake.nowMillis();
+        ReceiptTime receipt = intake.receiptTime();
+        long now = receipt.millis();
         RequestBody body = call.request().body();
         var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), now)
                 .from(EventIntake.originOf(call, now))
@@ -50,7 +51,7 @@ final class MixedEventCalls {
                                         addresseesOf(call), source.equals("segment"), EventIntake.hasWriteKey(call)))
                         .thenCompose(mixed -> {
                             body.replaceWith(mixed.bytes());
-                            return new MixedRequest(tenants, intake, call, source, now)
+                            return new MixedRequest(tenants, intake, call, source, receipt)
                                     .save(mixed, ticket, timeoutMillis);
                         }));
     }

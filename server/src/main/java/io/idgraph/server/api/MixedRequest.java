@@ -9,6 +9,7 @@ import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MixedSubmission;
@@ -33,6 +34,7 @@ final class MixedRequest {
     private final EventIntake intake;
     private final Call call;
     private final String source;
+    private final ReceiptTime receipt;
     private final long now;
     private final IdentityService service;
     private final WriteOrder.Turn turn;
@@ -44,12 +46,13 @@ final class MixedRequest {
     private boolean isAnswered;
     private boolean isAnyOverQuota;
 
-    MixedRequest(Tenants tenants, EventIntake intake, Call call, String source, long now) {
+    MixedRequest(Tenants tenants, EventIntake intake, Call call, String source, ReceiptTime receipt) {
         this.tenants = tenants;
         this.intake = intake;
         this.call = call;
         this.source = source;
-        this.now = now;
+        this.receipt = receipt;
+        now = receipt.millis();
         // Cut off at a short timeout, a write would stay in doubt, and nothing could follow it on this connection.
         service = tenants.service().within(call.longestLimit());
         turn = WriteOrder.turnOf(call);
@@ -57,6 +60,7 @@ final class MixedRequest {
 
     CompletableFuture<Response> save(MixedSubmission mixed, WriteTicket ticket, long timeoutMillis) {
         tenants.meant().requireKey(call);
+        receipt.requireDated(mixed.parsed());
         return tenants.quotas()
                 .screen(call, mixed.parts())
                 .thenCompose(screened -> save(mixed, screened, ticket, timeoutMillis));
@@ -203,7 +207,7 @@ final class MixedRequest {
             this.events = events;
             outcomes = tenants.find(call, events.name()).thenCompose(tenant -> {
                 var recipient = new Recipient(events.name(), tenant.spelling(), service.upgradesOf(tenant.entry()));
-                return intake.parse(call, events.json().length, () -> parse(recipient))
+                return intake.parse(call, events.json().length, () -> receipt.requireDated(parse(recipient)))
                         .thenCompose(submission -> send(tenant, submission));
             });
         }
@@ -248,9 +252,9 @@ final class MixedRequest {
 
         private Submission judgedWithoutPolicy() {
             try {
-                return parse(new Recipient(events.name(), new Spelling(null, false)))
+                return receipt.requireDated(parse(new Recipient(events.name(), new Spelling(null, false))))
                         .withRefusalsOfEveryPolicy();
-            } catch (RequestTooLargeException perhapsOnlyThisWay) {
+            } catch (RequestTooLargeException | HttpError perhapsOnlyThisWayOrForNow) {
                 return Submission.unjudged(events.eventCount());
             }
         }

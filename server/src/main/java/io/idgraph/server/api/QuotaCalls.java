@@ -44,9 +44,10 @@ record QuotaCalls(Tenants tenants, Metering metering) {
         return tenants.onLoop(
                         call,
                         (_, tenant) -> turn.take(call.tenant(), () -> metering.setQuota(tenant, change, turn.limit())))
-                .thenApply(quota -> Response.json(json -> {
+                .thenApply(set -> Response.json(json -> {
                     json.writeStringField("tenant", call.tenant());
-                    write(json, quota);
+                    write(json, set.quota());
+                    JsonParts.texts(json, "unconfirmed_nodes", set.unconfirmedNodes());
                 }));
     }
 

@@ -7,6 +7,7 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.server.http.HttpListener;
 import io.idgraph.server.intake.EventParser;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ public final class Rehearsal {
         @Override
         public long nowMillis() {
             return System.currentTimeMillis();
+        }
+
+        @Override
+        public OptionalLong sureMillis() {
+            return OptionalLong.of(nowMillis());
         }
     }
 }

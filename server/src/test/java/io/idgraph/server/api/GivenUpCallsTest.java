@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.Metering.QuotaSet;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -29,7 +31,7 @@ class GivenUpCallsTest {
     void aChangeIsMadeOnlyIfItsClientStillWaits(boolean hangsUp, int status) throws IOException {
         try (var node = new StandInNode();
                 RawClient client = node.connect()) {
-            node.returns.put("setQuota", completedFuture(Quota.NONE));
+            node.returns.put("setQuota", completedFuture(new QuotaSet(Quota.NONE, List.of())));
             var standsStill = new CompletableFuture<Void>();
             var goesOn = new CompletableFuture<Void>();
             Object tenant = node.returns.get("cachedTenant");
@@ -71,7 +73,7 @@ class GivenUpCallsTest {
     void andAgainstOneThatMayHaveLainInTheSocket() throws IOException {
         try (var node = new StandInNode();
                 RawClient client = node.connect()) {
-            node.returns.put("setQuota", completedFuture(Quota.NONE));
+            node.returns.put("setQuota", completedFuture(new QuotaSet(Quota.NONE, List.of())));
             String change = StandInNode.request("PUT", "/v1/tenants/t/quota", "key", "{\"identifiers\":1}");
             client.send(change).read();
             node.suspendedNanos.set(SECONDS.toNanos(8));

@@ -3,10 +3,12 @@ package io.idgraph.server.api;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
+import java.util.OptionalLong;
 
 /** A node with nothing wrong, unless a test says so. */
 final class Healthy implements NodeHealth {
     volatile boolean isClockInDoubt;
+    volatile boolean isClockUnconfirmed;
     volatile boolean isRecovering;
 
     @Override
@@ -30,5 +32,10 @@ final class Healthy implements NodeHealth {
             throw new ServiceException(Failure.UNAVAILABLE, "no clocks agree");
         }
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public OptionalLong sureMillis() {
+        return isClockInDoubt || isClockUnconfirmed ? OptionalLong.empty() : OptionalLong.of(nowMillis());
     }
 }

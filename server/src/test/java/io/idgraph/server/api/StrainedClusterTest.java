@@ -24,6 +24,8 @@ import io.idgraph.server.TestCluster;
 import io.idgraph.server.http.RawClient;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -77,6 +80,31 @@ class StrainedClusterTest {
         assertThat(answer.findValuesAsText("status")).containsExactly("retry", "refused");
         assertThat(answer.findValuesAsText("reason")).containsExactly(reason, "missing_ts");
         assertThat(answer.get("retry").intValue()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/v1/tenants/t/events", "/v1/events"})
+    void aClockThatTheClusterHasNotConfirmedDatesNoEvent(String path) {
+        node.health.isClockUnconfirmed = true;
+        var writes = new AtomicInteger();
+        node.answer("write", _ -> {
+            writes.incrementAndGet();
+            return ServiceException.failed(Failure.UNAVAILABLE, "why");
+        });
+        String unlink = "{tenant:'t', op:'unlink', id:'u', identifiers:['login:ada','device:k']%s}";
+        String identify = "{tenant:'t', type:'identify', userId:'ada', anonymousId:'c0ffee42'%s}";
+
+        client.post(path, unlink.formatted(""));
+        client.post(path + "?format=segment", identify.formatted(""));
+        for (long days : List.of(2L, 200L)) {
+            Instant ahead = Instant.now().plus(days, ChronoUnit.DAYS);
+            client.post(path, unlink.formatted(", ts:" + ahead.toEpochMilli())).fails(503, "unavailable");
+            client.post(path + "?format=segment", identify.formatted(", timestamp:'" + ahead + "'"))
+                    .fails(503, "unavailable");
+        }
+        assertThat(writes).hasValue(0);
+        client.post(path, unlink.formatted(", ts:" + Instant.now().toEpochMilli()));
+        assertThat(writes).hasValue(1);
     }
 
     @Test
