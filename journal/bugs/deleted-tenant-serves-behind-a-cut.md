@@ -11,4 +11,7 @@
 - **A bug of this fix,** found by CI: the stop woke followers of the changes before the directory had the deletion, so they got `set_aside` or `unavailable`. Calls that meet the stop now wait for the deletion,
   and followers get `unknown_tenant` (`DeletionTest.aCallBetweenItsHomesStopAndItsEndIsNotToldThatItIsSetAside`).
 - **Tests:** `RemadeTenantTest.theFarSideServesNoDeletedTenant` and the case after it, and `DeletionTest.oneWhoseHomeIsMovingGoesToo`. The first had demanded that a deletion behind a cut succeeds and that the far side stops, which nothing can do.
-  It now demands the refusal. `theNameWaitsWhileTheOldHomeServesBehindACut` needs such a deletion, and so runs only at level 1.
+  It now demands the refusal. `theNameWaitsWhileTheOldHomeServesBehindACut` needs such a deletion, and so ran only at level 1.
+- **The far side's `PUT`** must wait again at levels 2 and 3, in `theNameWaitsOnBothSidesWhileTheOldHomeIsBehindACut` and the case after it. They cut the far side off between the two steps of each real deletion:
+  after the home's stop, and after the home has answered a restore's census. Both passed unchanged. One further case writes a deletion straight into the catalog, as no code does, and demands the wait only of the near side.
+  Its far side gets the same messages as with no deletion at all, when it must accept the `PUT`.

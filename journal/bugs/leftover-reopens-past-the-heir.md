@@ -9,4 +9,4 @@
 - **Fix.** If the directory has a later generation than any log that has answered, all its voters count as absent until
   they answer. Nor does `accept-loss` list a second stall for a shard that is reopening.
 - **Cost.** Such a voter must be named with `--gone` if it is dead.
-- **Tests.** `RosterTest.aLeftoverDoesNotReopenPastTheSilentHeirOfALaterGeneration`, and that drill in `SimulationTest`.
+- **Tests.** `RosterTest.aLeftoverDoesNotReopenPastTheSilentHeirOfALaterGeneration`, and `SilentHeirTest`.

@@ -5,4 +5,4 @@
   whole. No data was harmed.
 - **Cause.** A second run was under way when the first freed the old records, and took that for their loss.
 - **Fix.** A run that fails once its tenant has been replaced says so instead.
-- **Test.** That drill in `SimulationTest`. It depends on timing, so it may not meet the race on other commits.
+- **Test.** `SpreadRecoveryTest.aRunThatAnotherLeadersHasOvertakenReportsNoLoss`.

@@ -10,11 +10,13 @@ import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +37,61 @@ class RemadeTenantTest {
     private TestCluster cluster;
     private RestoreFixture fixture;
 
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.SECOND, Levels.THIRD})
+    void theNameWaitsOnBothSidesWhileTheOldHomeIsBehindACut(int level) {
+        start(1, level);
+        TenantEntry old = tenantWithFarHome();
+        String near = cluster.node("n0")
+                        .replicas()
+                        .group(ShardEntry.CONTROL_GROUP)
+                        .leader()
+                        .equals("n0")
+                ? "n1"
+                : "n0";
+        cluster.call("n3", service -> service.tenant(old.name()));
+
+        Futures.detach(cluster.service(near).deleteTenant(old));
+        awaitCall(Method.CONTROL_CHANGE);
+        cutOffFarSideFromDeletionOf(old);
+
+        assertNameWaits(old.name(), "n0", "n3");
+    }
+
+    /** The only deletion that does not stop the home first. */
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.SECOND, Levels.THIRD})
+    void soItDoesIfTheCutComesAsTheCensusOfARestoreTakesTheDeletionFromTheArchive(int level) {
+        start(1, level);
+        var disks = new LossFixture(cluster) {};
+        TenantEntry old = tenantWithFarHome();
+        fixture.archive();
+        cluster.world.runFor(10_000);
+        List<Drive.Image> backup = disks.backUp();
+        cluster.call("n0", service -> service.deleteTenant(old));
+        cluster.world.runFor(15_000);
+        fixture.store().setUnreachable(true);
+        disks.restore(backup);
+        cluster.world.runFor(10_000);
+
+        awaitCall(Method.REPORT_FOR_CENSUS);
+        fixture.store().setDelayMillisMax(500);
+        cluster.world.runFor(1);
+        fixture.store().setUnreachable(false);
+        cluster.world.runFor(50);
+        cutOffFarSideFromDeletionOf(old);
+
+        for (String node : List.of("n0", "n3")) {
+            assertThat(cluster.failureOf(node, service -> service.putTenant(old.name(), PolicyChange.NONE)))
+                    .isEqualTo(Failure.UNAVAILABLE);
+        }
+        cluster.world.network().heal();
+        disks.awaitCensus();
+        assertThat(fixture.export(fixture.tenant(old.name(), 1))).isEmpty();
+    }
+
     @Test
-    void theNameWaitsWhileTheOldHomeOfADeletionFromAnArchiveServesBehindACut() {
+    void theNearSideWaitsEvenForAnOldHomeThatWasNeverTold() {
         start(1, Levels.THIRD);
         TenantEntry old = tenantWithFarHome();
         takeDeletionOverBehindCut(old);
@@ -294,7 +349,29 @@ class RemadeTenantTest {
         cluster.world.runFor(4_000);
     }
 
-    /** As a census does from an archive, without asking the home. */
+    private void awaitCall(Method method) {
+        boolean[] isSent = {false};
+        cluster.world.network().setFilter(sent -> {
+            isSent[0] |= new SentCall(sent).isRequestFor(method);
+            return true;
+        });
+        assertThat(cluster.world.runUntil(() -> isSent[0], 60_000)).isTrue();
+    }
+
+    private void cutOffFarSideFromDeletionOf(TenantEntry tenant) {
+        cluster.world.network().isolate(FAR);
+        assertThat(cluster.world.runUntil(() -> !lists("n0", tenant), 60_000))
+                .as("the deletion on the near side")
+                .isTrue();
+        cluster.world.runFor(4_000);
+        assertThat(lists("n3", tenant)).isTrue();
+    }
+
+    private boolean lists(String node, TenantEntry tenant) {
+        return cluster.administration(node).cachedTenants().stream().anyMatch(listed -> listed.id() == tenant.id());
+    }
+
+    /** Worse than a census, which has heard from the home first. The far side cannot know of this. */
     private void takeDeletionOverBehindCut(TenantEntry tenant) {
         cutOffFarSide(tenant.name());
         cluster.wish(new Change.TenantDeleted(new Deletion(tenant.id(), tenant.name(), tenant.lineage(), 1)));

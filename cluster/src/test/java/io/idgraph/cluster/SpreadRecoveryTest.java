@@ -4,16 +4,19 @@ import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -48,6 +51,30 @@ class SpreadRecoveryTest {
 
         assertThat(profilesOf(recovered)).isEqualTo(before);
         assertThat(recovered.wantedShards()).hasSize(4);
+        assertGoesOnLikeItsTwin(recovered);
+    }
+
+    @Test
+    void aRunThatAnotherLeadersHasOvertakenReportsNoLoss() {
+        outgrowTheLog();
+        stopOn(tenant.home());
+        leadControl("n0");
+        cluster.world
+                .network()
+                .setFilter(sent -> !sent.from().equals("n0") || !new SentCall(sent).isRequestFor(Method.SURVEY_SLICE));
+        assertThat(cluster.call("n0", service -> service.recover(tenant, RecoveryRequest.EXACT))
+                        .done())
+                .isFalse();
+        leadControl("n1");
+        TenantEntry recovered = recover();
+        var memory = new RestoreFixture(cluster);
+        assertThat(cluster.world.runUntil(() -> !memory.tenantsInMemory().contains(tenant.id()), 15_000))
+                .isTrue();
+
+        leadControl("n0");
+        cluster.world.network().setFilter(_ -> true);
+
+        assertThatThrownBy(this::recover).hasMessageContaining("has been recovered or deleted meanwhile");
         assertGoesOnLikeItsTwin(recovered);
     }
 
@@ -205,6 +232,18 @@ class SpreadRecoveryTest {
 
     private String leaderOf(int shard) {
         return cluster.node("n0").replicas().group(shard).leader();
+    }
+
+    private void leadControl(String node) {
+        Group control = cluster.node(node).replicas().group(ShardEntry.CONTROL_GROUP);
+        for (int attempts = 0; !control.isLeader(); attempts++) {
+            assertThat(attempts).isLessThan(20);
+            cluster.node(control.leader())
+                    .replicas()
+                    .group(ShardEntry.CONTROL_GROUP)
+                    .transferLeadership(node);
+            cluster.world.runFor(250);
+        }
     }
 
     private void stopOn(int shard) {

@@ -18,14 +18,12 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.zip.GZIPOutputStream;
 
 /** Calls one node with one key, or with none. */
 public record TestClient(String url, String key) {
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private static final JvmPauses PAUSES = new JvmPauses();
     private static final ObjectMapper STRICT = new ObjectMapper();
     private static final ObjectMapper LENIENT = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES)
@@ -86,18 +84,8 @@ public record TestClient(String url, String key) {
         if (headers.length > 0) {
             request.headers(headers);
         }
-        HttpResponse<String> response;
-        int attempts = 0;
-        long shortlyBefore = System.nanoTime() - Duration.ofSeconds(3).toNanos();
-        // The nodes share this JVM's pauses, after which they refuse an admin's calls without doing anything.
-        do {
-            LockSupport.parkNanos(Duration.ofSeconds(attempts).toNanos());
-            response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString(UTF_8))
-                    .join();
-        } while (response.statusCode() == 503
-                && response.body().contains("stood still")
-                && PAUSES.hasPausedSince(shortlyBefore)
-                && ++attempts < 4);
+        HttpResponse<String> response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString(UTF_8))
+                .join();
         return new Reply(response.statusCode(), response.headers(), response.body());
     }
 

@@ -82,8 +82,12 @@ final class Purging {
             operator.recoverIfSetAside(NAME, 1, () -> {});
         }
         patience.eventually(() -> isStopped ? null : "no erasure is answered: " + cluster.ailment());
-        // Nothing is purged while clocks disagree, or before the date that clocks which were ahead have given it.
-        allMachines().forEach(machine -> machine.jumpWallClock(latestWallMillis - machine.wallMillis()));
+        // Nothing is purged while clocks disagree, or before the date that clocks which were ahead have given it. A
+        // node
+        // that is leaving still has a say in the time.
+        cluster.nodes().stream()
+                .map(SimulatedNode::machine)
+                .forEach(machine -> machine.jumpWallClock(latestWallMillis - machine.wallMillis()));
         cluster.destroyed().forEach(this::decommission);
         follow("the disks", TenantInfo::purgedTo, search -> search.on(machines()));
         // A disk that has gone back, or that was away without replicas, follows in its own time.
@@ -96,15 +100,6 @@ final class Purging {
                             "backup set",
                             node -> node.backups().set(Cluster.ARCHIVE, OptionalLong.of(KEEP_MILLIS), TimeLimit.NONE))
                     .ifPresent(setting -> deleteFoldersBut(setting.cluster()));
-            if (hasUnfinishedSnapshot()) {
-                observer.count("a purge that waited a day for an unfinished snapshot", 1);
-                allMachines()
-                        .forEach(machine ->
-                                machine.jumpWallClock(Duration.ofHours(25).toMillis()));
-                // The folders are listed again only once an hour, or by a new leader.
-                cluster.members().forEach(SimulatedNode::losePower);
-                cluster.members().forEach(cluster::restart);
-            }
             follow("the archive", TenantInfo::archivePurgedTo, search -> search.in(world.store(Cluster.ARCHIVE)));
         }
     }
@@ -139,15 +134,6 @@ final class Purging {
                 from = to;
             }
         }
-    }
-
-    /** Parts without a manifest stay for a day, since an earlier leader may still be finishing them. */
-    private boolean hasUnfinishedSnapshot() {
-        List<String> names = world.store(Cluster.ARCHIVE).names();
-        return names.stream()
-                .filter(name -> name.matches("\\w+/tenants/\\w+/.+/.+"))
-                .map(part -> part.substring(0, part.lastIndexOf('/')) + ".")
-                .anyMatch(manifest -> names.stream().noneMatch(name -> name.startsWith(manifest)));
     }
 
     /** Those from before a restore, which the operator must delete. */
@@ -232,11 +218,6 @@ final class Purging {
                 .forEach(node -> latestWallMillis =
                         Math.max(latestWallMillis, node.machine().wallMillis()));
         world.schedule(POLL_MILLIS, this::watchClocks);
-    }
-
-    /** A node that is leaving still has a say in the cluster's time. */
-    private List<Machine> allMachines() {
-        return cluster.nodes().stream().map(SimulatedNode::machine).toList();
     }
 
     private List<Machine> machines() {

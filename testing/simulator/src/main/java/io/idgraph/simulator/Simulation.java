@@ -1,5 +1,6 @@
 package io.idgraph.simulator;
 
+import io.idgraph.control.catalog.Change;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.faults.Nemesis;
 import io.idgraph.simulator.run.Cluster;
@@ -15,6 +16,7 @@ import io.idgraph.testkit.history.Verdict;
 import io.idgraph.testkit.model.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** One seed's run: clients and faults together, then healing, then proof of progress, then the checker. */
 public final class Simulation {
     private static final long CALM_START_MILLIS = 1_500;
+    private static final long FIRST_FAULT_MILLIS_MAX = 30_000;
+    private static final long MOVE_MILLIS = 1_000;
 
     private final World world;
     private final Observer observer;
@@ -70,7 +74,7 @@ public final class Simulation {
         return new Report(seed, failure, world.traceHash(), observer.counts());
     }
 
-    /** Of any six seeds in a row, two have expiry and three have erasures. Every seventh purges. */
+    /** Of any six seeds in a row, two have expiry and three have erasures. */
     private void play(long seed) {
         boolean expires = Math.floorMod(seed, 3) == 2;
         Scenario scenario = Scenario.draw(world, seed);
@@ -99,9 +103,15 @@ public final class Simulation {
         }
         clients.forEach(Client::start);
         Optional<Purging> purging =
-                Math.floorMod(seed, 7) == 3 ? Optional.of(new Purging(world, observer, cluster)) : Optional.empty();
+                Scenario.purges(seed) ? Optional.of(new Purging(world, observer, cluster)) : Optional.empty();
         world.runFor(world.chance(0.8) ? CALM_START_MILLIS : 0);
+        switch (scenario.aim()) {
+            case AMBUSHED_EPOCHS -> nemesis.ambushEveryStep();
+            case SHARED_HOME -> moveToOneShard(tenants, new Operator(world, observer, cluster));
+            default -> {}
+        }
         nemesis.start(scenario.firstFault(), scenario.faults(), scenario.faultGapMillis());
+        world.runUntil(nemesis::hasStruck, FIRST_FAULT_MILLIS_MAX);
         world.runFor(scenario.stormMillis());
         nemesis.heal();
 
@@ -123,6 +133,16 @@ public final class Simulation {
         }
         purging.ifPresent(it -> it.demand(scenario.hasArchive()));
         cluster.nodes().forEach(SimulatedNode::countEpochs);
+    }
+
+    /** The faults may begin while the homes are still on their way. */
+    private void moveToOneShard(List<Tenant> tenants, Operator operator) {
+        if (world.runUntil(
+                () -> tenants.stream().allMatch(tenant -> tenant.lastInfo() != null), FIRST_FAULT_MILLIS_MAX)) {
+            int shard = Objects.requireNonNull(tenants.getFirst().lastInfo()).home();
+            tenants.forEach(tenant -> operator.wish(new Change.PlacementWanted(tenant.id(), shard, List.of(shard))));
+            world.runFor(world.random().nextLong(MOVE_MILLIS));
+        }
     }
 
     private void judge(Tenant tenant) {

@@ -69,21 +69,6 @@ class SimulationTest {
                 .contains("drill: a restart during a restore", "drill: a barred majority");
     }
 
-    @Test
-    void aPurgeWaitsForOldLogObjectsBehindOneThatIsDatedAhead() {
-        assertThat(Simulation.run(5_004_002, null).failure()).isNull();
-    }
-
-    @Test
-    void aLossIsNotAcceptedPastTheHeirOfARestore() {
-        assertThat(Simulation.drill(9_600_360, null).failure()).isNull();
-    }
-
-    @Test
-    void aRecoveryThatAnotherHasOvertakenReportsNoLoss() {
-        assertThat(Simulation.drill(9_900_029, null).failure()).isNull();
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void aSeedReplaysExactlyWithOrWithoutATrace(long seed) {

@@ -49,16 +49,26 @@ public final class Nemesis {
                 return;
             }
             if (first == Fault.AMBUSH) {
-                ambushes.layAtEveryStep();
+                ambushEveryStep();
+                hasStruck = true;
             } else {
                 inject(first);
             }
-            if (first == Fault.AMBUSH || hasStruck) {
+            if (hasStruck) {
                 goOn(faults, meanGapMillis);
             } else {
                 start(first, faults, meanGapMillis);
             }
         });
+    }
+
+    /** Whether the first fault has. */
+    public boolean hasStruck() {
+        return hasStruck;
+    }
+
+    public void ambushEveryStep() {
+        ambushes.layAtEveryStep();
     }
 
     private void goOn(List<Fault> faults, int meanGapMillis) {

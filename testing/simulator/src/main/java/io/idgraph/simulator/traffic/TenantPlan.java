@@ -70,6 +70,25 @@ public record TenantPlan(
                 policies);
     }
 
+    /** For the whole run. */
+    public TenantPlan spreadOver(int shards) {
+        return new TenantPlan(name, shards, false, width, ballast, hasStrangers, policies);
+    }
+
+    public TenantPlan withRepairs() {
+        List<Policy> repairing = policies.stream()
+                .map(drawn -> new Policy(
+                        drawn.maxProfileSize(),
+                        TinyWorld.POLICY.limits(),
+                        TinyWorld.POLICY.weakTypes(),
+                        true,
+                        drawn.confirmEmails(),
+                        drawn.hashedEmails(),
+                        WeakJoins.FIRST))
+                .toList();
+        return new TenantPlan(name, partitions, spreads, width, ballast, true, repairing);
+    }
+
     Spelling spelling() {
         return new Spelling(null, policies.getFirst().hashedEmails());
     }
