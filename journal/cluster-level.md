@@ -72,8 +72,42 @@ refused as being at levels such as 33, so the level is read only from version 2 
 4. Keep what the old side relies on: `Handshake`'s version and proof, the start of `Hello` and `Greeting`, and the bytes
    of `LevelRaised`, `SET_LEVEL` and a checkpoint's `LEVEL` part. Those three stay inside the older format version.
 5. Delete the writers and messages of the level that has left the range. Keep all readers of stored data. A new catalog
-   or shard still counts as level 1 until its first raise, and meanwhile uses the oldest forms that are left.
-6. Run `RollingUpgradeTest` with the last release's jars as the old side. Only that shows that step 2 was followed.
+   or shard still counts as level 1 until its first raise, and serves nothing meanwhile.
+6. Save the last release's directory and archive at each of its levels, and name its commit in `PastRelease.LAST`.
+7. Run `RollingUpgradeTest`, whose old side is that release's jars. Only that shows that step 2 was followed.
+
+Name what a level adds by a constant of `Feature`.
+
+## Leaving level 1
+
+0.6.0 runs at levels 2 and 3. By the rule above it would refuse every directory from 0.1.0 up to a 0.5.1 that was never
+finalized, though each release has promised to open all earlier data. Keeping level 1 instead meant 53 branches
+in 41 files, three ranges to test, and three known issues that exist only at that level.
+
+So `Levels.opens` takes a directory at level 1, and the cluster leaves that level before it serves.
+
+| Step | Why so |
+|---|---|
+| A node whose catalog is at level 1 refuses peers that run at that level, and they refuse it. Its greeting and its file `cluster` still say 1 | An operator who rolls one node by mistake gets a node that says what to do, and can put the old release back |
+| The control leader commits `LevelRaised(2)` before it answers a heartbeat or a request | It is one entry, so unequal tails are Raft's ordinary business |
+| That entry first lists members of 0.5.0 as supporting level 2 | `LevelRaised` does nothing unless all members do, and old logs must replay so. A dead node would block the upgrade, and nothing can be decommissioned before it. The handshake keeps such a node out until it runs a release that can follow |
+| A cold restore raises the catalog as it reopens the control group | At level 1 the catalog does not note its version at the loss, by which the census finds the archive's later keys and quotas |
+| A shard answers nothing, and its leader starts no sequencer, until its `SET_LEVEL` is applied | No form of level 2 precedes that entry, and every write after it has a confirmation. New shards go the same way, which costs them 100 ms |
+
+The cost is that tenants do not serve until the control group has had a quorum once.
+
+These lost, and were not built:
+
+- **Raising the directory's level as it opens.** A 0.5.1 peer takes the highest level that it meets. One node that was
+  rolled by mistake would have raised the whole cluster, and thrown out its nodes of 0.5.0.
+- **Letting each shard raise itself without the control group.** Two such nodes that share a shard would do the same.
+- **Rewriting the logs locally.** Replicas with unequal tails would switch at different entries.
+- **A new kind of change that raises the level whatever the members say.** 0.5.1 could not replay it, and so could not
+  come back at level 2.
+
+`Editions.COMMON` stays at the fourth edition. It is in messages that 0.5.1 reads, and it is the policy under which a
+log without one is replayed. The branches that are left for level 1 are the catalog's replay of old entries, and two
+local forms of a loop's log, which wait so that a refused node can go back.
 
 ## Tests
 
@@ -88,8 +122,12 @@ the checker the cluster rolls forward, back and forward, and is finalized. The o
 directory and on an empty one. Java clients with default retries must see no failed call. The checker's own clients make
 single attempts, also at stopped nodes, so only their answers are judged.
 
-A restore from an archive that spans the upgrade is exact, and one from log objects of a later format is refused. No test
-has a level that changes a message, a rule or a checkpoint's format, since there is none yet.
+A restore from an archive that spans the upgrade is exact, and one from log objects of a later format is refused. The same
+steps run from real 0.5.1 to this build, with 0.5.1's own checker until the finalize, and this build's throughout.
+
+`StoppedUpgradeTest` starts real nodes at level 1, of 0.5.0 or of 0.5.1, and kills them in turn under load. It then
+starts two of the three with this build, so that the longest or a shorter log comes late. `SavedDirectoryTest` and
+`SavedArchiveTest` open what the releases wrote. 0.5.1's data at level 1 was made in directories that 0.5.0 had founded.
 
 `RollingUpgradeTest` passed each of its first five runs, which took 3 to 5 minutes on a heavily loaded machine. The race
 also passed on 100 seeds, with `-Dseeds=100`.

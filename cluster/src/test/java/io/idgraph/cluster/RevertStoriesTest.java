@@ -407,12 +407,12 @@ class RevertStoriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "the fourth edition cannot judge a pair anew", withExceptions = AssertionError.class)
-    void aNewWeldGoesUnderTheFourthEdition() {
+    void aWeldOfTheFourthEditionGoesOnceTheTenantIsUpgraded() {
         use(Edition.FOURTH);
         graph.link(GOOD, ADA, HERS, BROWSER);
         long from = graph.confirm(BAD, ADA, EVE);
         graph.link(GOOD, EVE, BROWSER);
+        graph.upgrade();
 
         revertFrom(from);
 

@@ -18,6 +18,7 @@ import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.ReadResponder;
@@ -64,6 +65,10 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
 
     RevertedGraph(Edition edition) {
         home = new Home(keys, memory, Policy.defaultOf(edition));
+    }
+
+    void upgrade() {
+        home.changePolicy(PolicyChange.upgrade(now));
     }
 
     static io.idgraph.client.LogEntry asClientSees(LogEntry.OfEvent entry) {
