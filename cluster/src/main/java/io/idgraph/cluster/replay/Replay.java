@@ -19,7 +19,9 @@ import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
@@ -64,12 +66,21 @@ public record Replay(Loop loop, GroupCalls groups) {
     public CompletableFuture<Finished> finish(
             TenantEntry standIn, long era, LaterBars later, Function<@Nullable Policy, Policy> policy) {
         return send(standIn, List.of(), List.of()).thenCompose(reached -> {
-            var last = new Finished(Leap.firstPositionIn(era, reached.position()), policy.apply(reached.policy()));
+            Policy given = policy.apply(reached.policy());
+            // An earlier edition could not store the time of a later suppression.
+            boolean isUpgrade = !later.sources().isEmpty() && !given.edition().isAtLeast(Edition.FIFTH);
+            var last = new Finished(
+                    Leap.firstPositionIn(era, reached.position()),
+                    isUpgrade
+                            ? PolicyChange.upgrade(later.nowMillis())
+                                    .under(Edition.FIFTH)
+                                    .applyTo(given)
+                            : given);
             var record = new HistoryRecord(
                     standIn.id(),
                     last.position(),
                     1,
-                    LogEntry.encode(last.policy(), false).reader());
+                    LogEntry.encode(last.policy(), isUpgrade).reader());
             return sendWhole(standIn, record)
                     .thenCompose(_ -> remove(standIn, later, last.policy()))
                     .thenCompose(_ -> call(
