@@ -1,5 +1,6 @@
 package io.idgraph.system;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cli.local.LocalCluster;
@@ -60,38 +61,28 @@ class StoppedUpgradeTest {
         }
     }
 
-    /** The node that dies first has the shortest logs, and the last has entries that no quorum has. */
     @ParameterizedTest
-    @CsvSource({"false, 0, false", "false, 1, false", "true, 0, false", "true, 2, false", "false, 2, true"})
-    void unequalLogsOpenWhole(boolean isOfLastRelease, int late, boolean isPowerLost) throws Exception {
-        startAtFirstLevel(isOfLastRelease);
-        cluster.kill(2);
-        awaitWrites();
-        cluster.kill(1);
-        Thread.sleep(300);
-        cluster.kill(0);
-        for (int node : isPowerLost ? NODES : List.<Integer>of()) {
-            cluster.reboot(node);
-        }
+@CsvSource({"false, 0", "false, 1", "true, 0", "true, 2"})
+void unequalLogsOpenWholeThoughOneComesLate(boolean isOfLastRelease, int late) throws Exception {
+startAtFirstLevel(isOfLastRelease);
+killInTurn();
 
-        start(Release.THIS, NODES.stream().filter(node -> node != late).toList());
-        assertThat(client.cluster().level()).isEqualTo(Levels.SECOND);
-        awaitWrites();
-        assertNothingIsLost();
-        start(Release.THIS, List.of(late));
-        await(() -> client.cluster().nodes().stream()
-                .allMatch(node -> node.isUp() && node.maxLevel() == Release.THIS.level()));
-        assertThat(client.finalizeUpgrade()).isEqualTo(Release.THIS.level());
-        awaitWrites();
-        for (int node : NODES) {
-            cluster.kill(node);
-        }
-        start(Release.THIS, NODES);
+checkUpgrade(NODES.stream().filter(node -> node != late).toList());
+}
 
-        finish();
-    }
+/** Rebooted nodes wait for all their peers, as at any start. */
+@Test
+void soDoTheyAfterAPowerLoss() throws Exception {
+startAtFirstLevel(false);
+killInTurn();
+for (int node : NODES) {
+cluster.reboot(node);
+}
 
-    @ParameterizedTest
+checkUpgrade(NODES);
+}
+
+@ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatFindsSuchPeersRunningSaysWhatToDoAndCanGoBack(boolean isOfLastRelease) throws Exception {
         startAtFirstLevel(isOfLastRelease);
@@ -110,6 +101,33 @@ class StoppedUpgradeTest {
         cluster.down();
         start(Release.THIS, NODES);
         assertThat(client.cluster().level()).isEqualTo(Levels.SECOND);
+        finish();
+    }
+
+    /** The node that dies first has the shortest logs, and the last may have entries that no quorum has. */
+private void killInTurn() throws Exception {
+cluster.kill(2);
+awaitWrites();
+cluster.kill(1);
+Thread.sleep(300);
+cluster.kill(0);
+}
+
+private void checkUpgrade(List<Integer> first) throws Exception {
+start(Release.THIS, first);
+assertThat(client.cluster().level()).isEqualTo(Levels.SECOND);
+awaitWrites();
+assertNothingIsLost();
+start(Release.THIS, NODES);
+        await(() -> client.cluster().nodes().stream()
+                .allMatch(node -> node.isUp() && node.maxLevel() == Release.THIS.level()));
+        assertThat(client.finalizeUpgrade()).isEqualTo(Release.THIS.level());
+        awaitWrites();
+        for (int node : NODES) {
+            cluster.kill(node);
+        }
+        start(Release.THIS, NODES);
+
         finish();
     }
 
