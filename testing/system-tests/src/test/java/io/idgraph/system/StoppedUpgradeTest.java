@@ -1,6 +1,5 @@
 package io.idgraph.system;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cli.local.LocalCluster;
@@ -26,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,27 +62,27 @@ class StoppedUpgradeTest {
     }
 
     @ParameterizedTest
-@CsvSource({"false, 0", "false, 1", "true, 0", "true, 2"})
-void unequalLogsOpenWholeThoughOneComesLate(boolean isOfLastRelease, int late) throws Exception {
-startAtFirstLevel(isOfLastRelease);
-killInTurn();
+    @CsvSource({"false, 0", "false, 1", "true, 0", "true, 2"})
+    void unequalLogsOpenWholeThoughOneComesLate(boolean isOfLastRelease, int late) throws Exception {
+        startAtFirstLevel(isOfLastRelease);
+        killInTurn();
 
-checkUpgrade(NODES.stream().filter(node -> node != late).toList());
-}
+        checkUpgrade(NODES.stream().filter(node -> node != late).toList());
+    }
 
-/** Rebooted nodes wait for all their peers, as at any start. */
-@Test
-void soDoTheyAfterAPowerLoss() throws Exception {
-startAtFirstLevel(false);
-killInTurn();
-for (int node : NODES) {
-cluster.reboot(node);
-}
+    /** Rebooted nodes wait for all their peers, as at any start. */
+    @Test
+    void soDoTheyAfterAPowerLoss() throws Exception {
+        startAtFirstLevel(false);
+        killInTurn();
+        for (int node : NODES) {
+            cluster.reboot(node);
+        }
 
-checkUpgrade(NODES);
-}
+        checkUpgrade(NODES);
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatFindsSuchPeersRunningSaysWhatToDoAndCanGoBack(boolean isOfLastRelease) throws Exception {
         startAtFirstLevel(isOfLastRelease);
@@ -105,20 +105,20 @@ checkUpgrade(NODES);
     }
 
     /** The node that dies first has the shortest logs, and the last may have entries that no quorum has. */
-private void killInTurn() throws Exception {
-cluster.kill(2);
-awaitWrites();
-cluster.kill(1);
-Thread.sleep(300);
-cluster.kill(0);
-}
+    private void killInTurn() throws Exception {
+        cluster.kill(2);
+        awaitWrites();
+        cluster.kill(1);
+        Thread.sleep(300);
+        cluster.kill(0);
+    }
 
-private void checkUpgrade(List<Integer> first) throws Exception {
-start(Release.THIS, first);
-assertThat(client.cluster().level()).isEqualTo(Levels.SECOND);
-awaitWrites();
-assertNothingIsLost();
-start(Release.THIS, NODES);
+    private void checkUpgrade(List<Integer> first) throws Exception {
+        start(Release.THIS, first);
+        assertThat(client.cluster().level()).isEqualTo(Levels.SECOND);
+        awaitWrites();
+        assertNothingIsLost();
+        start(Release.THIS, NODES);
         await(() -> client.cluster().nodes().stream()
                 .allMatch(node -> node.isUp() && node.maxLevel() == Release.THIS.level()));
         assertThat(client.finalizeUpgrade()).isEqualTo(Release.THIS.level());
