@@ -31,6 +31,7 @@ class Seen:
     path: str
     query: dict[str, str]
     body: bytes
+    method: str
 
     @property
     def events(self) -> list[Any]:
@@ -85,7 +86,8 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         path, _, query = self.path.partition("?")
-        seen = Seen(path, dict(parse_qsl(query)), self.rfile.read(int(self.headers.get("Content-Length", 0))))
+        sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        seen = Seen(path, dict(parse_qsl(query)), sent, self.command)
         reply: Reply | None = Reply(self.server.fixed.get(path))
         if path not in self.server.fixed:
             self.server.seen.append(seen)

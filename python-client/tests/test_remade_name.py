@@ -1,82 +1,159 @@
-"""A first attempt gets no answer, and the name then passes to another tenant."""
+"""A first attempt is made on real nodes, but its answer is lost. The name may then pass to another tenant."""
 
+import json
 from collections.abc import Callable
+from http.client import HTTPConnection
+from urllib.parse import urlencode
 
 import pytest
-from conftest import Stubs
-from stub import Reply, Seen, error, first, saved
+from cluster import Cluster
+from conftest import Stubs, new_tenant
+from stub import Reply, Script, Seen, error, first
 
-from idgraph import Client, Event, IdgraphError, SendError
+from idgraph import Client, Event, IdgraphError, SendError, Tenant
 
-pytestmark = pytest.mark.usefixtures("clock")
-SHOP = "/v1/tenants/shop"
-DESCRIBED = Reply({"tenant_id": "first"})
-Change = Callable[[Client], object]
-
-
-def delete(client: Client) -> object:
-    return client.call("DELETE", SHOP, query={"confirm": "shop"})
+LINK = Event.link("login:ada", "cookie:c1", ts=1)
+Change = Callable[[Client, str], object]
+# The client repeats the call, and need not wait for it to expire.
+LOST = error(429, "overloaded")
 
 
-def reached_by(change: Change, stubs: Stubs, description: Reply = DESCRIBED) -> list[str]:
-    reached: list[str] = []
-
-    def script(seen: Seen) -> Reply | None:
-        if seen.path == SHOP and not seen.query:
-            return description
-        if not reached:
-            reached.append("first")
-            return None
-        if seen.query.get("tenant_id") == "first":
-            return error(410, "tenant_deleted")
-        reached.append("second")
-        return error(400, "malformed")
-
-    with pytest.raises(IdgraphError):
-        change(Client(stubs(script).url, "key"))
-    return reached
+def path(name: str) -> str:
+    return f"/v1/tenants/{name}"
 
 
-@pytest.mark.parametrize(
-    "change",
-    [
-        delete,
-        lambda client: client.call("PUT", SHOP, {"expire_after_days": {"cookie": 30}}),
-        lambda client: client.call("PUT", f"{SHOP}/quota", {"identifiers": 1}),
-        lambda client: client.call("POST", f"{SHOP}/keys", {"scope": "admin"}),
-        lambda client: client.call("POST", f"{SHOP}/events", {"op": "block", "identifiers": ["cookie:c1"]}),
-        lambda client: client.tenant("shop").erase("login:ada", id="e1"),
-        lambda client: client.tenant("shop").unlink("login:ada", "cookie:c1", id="u1"),
-        pytest.param(
-            lambda client: client.tenant("shop").send([Event.link("cookie:c1", ts=1)]),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch names no tenant_id"),
-        ),
-    ],
-)
-def test_a_repeat_spares_the_successor(stubs: Stubs, change: Change) -> None:
-    assert reached_by(change, stubs) == ["first"]
+def delete(client: Client, name: str) -> object:
+    return client.call("DELETE", path(name), query={"confirm": name})
 
 
-@pytest.mark.parametrize("description", [error(503, "set_aside"), Reply({})])
-def test_a_deletion_without_an_id_is_not_repeated(stubs: Stubs, description: Reply) -> None:
-    assert reached_by(delete, stubs, description) == ["first"]
+def remake(client: Client, name: str) -> None:
+    delete(client, name)
+    client.call("PUT", path(name), {})
 
 
-@pytest.mark.parametrize("description", [error(404, "unknown_tenant"), error(503, "unavailable"), None, Reply({})])
-def test_a_tenant_that_gives_no_id_is_still_made(stubs: Stubs, description: Reply | None) -> None:
-    stub = stubs(first(description, error(503, "unavailable"), Reply({"tenant": "shop"})))
-    assert Client(stub.url, "key").call("PUT", SHOP, {"auto_repair": False}) == {"tenant": "shop"}
+def through_a_sender(client: Client, name: str) -> None:
+    with client.sender(on_refused=lambda *_: None) as sender:
+        sender.add(name, LINK)
 
 
-def test_an_erasure_waits_for_the_id_unless_its_key_may_not_read(stubs: Stubs) -> None:
-    applied = Reply({"results": [{"status": "applied", "position": 1}]})
-    stub = stubs(first(error(503, "unavailable"), DESCRIBED, applied, error(403, "forbidden"), then=saved))
-    for _ in range(2):
-        Client(stub.url, "key").tenant("shop").erase("login:ada", id="e1")
-    assert [seen.query.get("tenant_id") for seen in stub.seen if seen.body] == ["first", None]
+CHANGES: list[Change] = [
+    lambda client, name: client.call("PUT", path(name), {}),
+    lambda client, name: client.call("PUT", path(name), {"auto_repair": False}),
+    lambda client, name: client.call("PUT", f"{path(name)}/quota", {"identifiers": 1}),
+    lambda client, name: client.call("POST", f"{path(name)}/keys", {"scope": "admin"}),
+    lambda client, name: client.call(
+        "POST", f"{path(name)}/events", {"op": "block", "id": "b", "identifiers": ["a:1"]}
+    ),
+    lambda client, name: client.tenant(name).erase("login:ada", id="e1"),
+    lambda client, name: client.tenant(name).unlink("login:ada", "cookie:c1", id="u1"),
+    lambda client, name: client.tenant(name).send([LINK]),
+    lambda client, name: client.send([(name, LINK)]),
+    through_a_sender,
+]
 
 
-def test_one_that_never_gets_it_is_handed_back(stubs: Stubs) -> None:
-    with pytest.raises(SendError, match="unavailable") as raised:
-        Client(stubs(lambda _: error(503, "unavailable")).url, "key").tenant("shop").erase("login:ada", id="e1")
-    assert [event.id for event in raised.value.unsent["shop"]] == ["e1"]
+def pass_on(cluster: Cluster, seen: Seen) -> Reply:
+    connection = HTTPConnection(cluster.urls[0].removeprefix("http://"))
+    headers = {"Authorization": f"Bearer {cluster.key}"}
+    connection.request(seen.method, f"{seen.path}?{urlencode(seen.query)}", seen.body, headers)
+    with connection.getresponse() as response:
+        return Reply(json.loads(response.read()), response.status)
+
+
+def behind(script: Script, cluster: Cluster, stubs: Stubs, last_deletion: int | None = None) -> Client:
+    stub = stubs(script)
+    if last_deletion is None:
+        last_deletion = Client(cluster.urls, cluster.key).call("GET", "/v1/key")["last_deletion"]
+    stub.fixed["/v1/key"] = {"last_deletion": last_deletion}
+    return Client(stub.url, "key", route=False)
+
+
+def losing_an_answer(cluster: Cluster, meanwhile: Callable[[], object]) -> Script:
+    left = [meanwhile]
+
+    def script(seen: Seen) -> Reply:
+        reply = pass_on(cluster, seen)
+        if not left:
+            return reply
+        assert reply.status == 200
+        left.pop()()
+        return LOST
+
+    return script
+
+
+def state_of(client: Client, name: str) -> object:
+    shown = client.call("GET", path(name))
+    return shown["position"], shown["quota"], client.call("GET", f"{path(name)}/keys")
+
+
+@pytest.mark.parametrize("change", [*CHANGES, delete])
+def test_a_repeat_spares_the_successor(
+    cluster: Cluster, client: Client, shop: Tenant, stubs: Stubs, change: Change
+) -> None:
+    untouched = []
+
+    def meanwhile() -> None:
+        if change is not delete:
+            delete(client, shop.name)
+        client.call("PUT", path(shop.name), {})
+        untouched.append(state_of(client, shop.name))
+
+    with pytest.raises(IdgraphError, match="tenant_deleted"):
+        change(behind(losing_an_answer(cluster, meanwhile), cluster, stubs), shop.name)
+    assert untouched == [state_of(client, shop.name)]
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_one_that_began_later_is_served_though_it_had_not_heard_of_the_deletion(
+    cluster: Cluster, client: Client, shop: Tenant, stubs: Stubs, change: Change
+) -> None:
+    remake(client, shop.name)
+    change(behind(losing_an_answer(cluster, lambda: None), cluster, stubs, last_deletion=0), shop.name)
+
+
+def test_a_tenant_that_was_deleted_meanwhile_is_not_made_again(cluster: Cluster, client: Client, stubs: Stubs) -> None:
+    script = losing_an_answer(cluster, lambda: delete(client, "short-lived"))
+    with pytest.raises(IdgraphError, match="tenant_deleted"):
+        behind(script, cluster, stubs).call("PUT", path("short-lived"), {})
+    with pytest.raises(IdgraphError, match="unknown_tenant"):
+        client.call("GET", path("short-lived"))
+
+
+def test_the_others_in_its_request_are_saved(cluster: Cluster, client: Client, shop: Tenant, stubs: Stubs) -> None:
+    other = new_tenant(client)
+    left = [Reply({"results": [{"status": "retry", "reason": "unavailable"}] * 2})]
+
+    def script(seen: Seen) -> Reply:
+        if not left:
+            return pass_on(cluster, seen)
+        remake(client, shop.name)
+        return left.pop()
+
+    with pytest.raises(SendError, match="tenant_deleted") as raised:
+        behind(script, cluster, stubs).send([(shop.name, LINK), (other.name, LINK)])
+    assert list(raised.value.unsent) == [shop.name]
+    assert other.resolve("login:ada")
+    assert not shop.resolve("login:ada")
+
+
+def test_a_key_is_made_once(cluster: Cluster, client: Client, shop: Tenant, stubs: Stubs) -> None:
+    keys = f"{path(shop.name)}/keys"
+    made = behind(losing_an_answer(cluster, lambda: None), cluster, stubs).call("POST", keys, {"scope": "read"})
+    assert [key["key_id"] for key in client.call("GET", keys)["keys"]] == [made["key_id"]]
+    assert Client(cluster.urls, made["key"]).call("GET", path(shop.name))
+
+
+@pytest.mark.usefixtures("clock")
+def test_where_deletions_have_no_numbers_one_in_doubt_is_not_repeated(stubs: Stubs) -> None:
+    stub = stubs(first(None))
+    with pytest.raises(IdgraphError, match="no_answer"):
+        delete(Client(stub.url, "key"), "shop")
+    assert len(stub.seen) == 1
+
+
+@pytest.mark.usefixtures("clock")
+def test_and_other_calls_are_repeated_in_the_form_that_such_nodes_take(stubs: Stubs) -> None:
+    stub = stubs(first(None, Reply({"key": "k"})))
+    assert Client(stub.url, "key").call("POST", f"{path('shop')}/keys", {"scope": "read"}) == {"key": "k"}
+    assert [(list(seen.query), seen.events) for seen in stub.seen] == [(["sent_at"], [{"scope": "read"}])] * 2

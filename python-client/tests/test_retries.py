@@ -43,6 +43,36 @@ def test_events_fail_as_refused_only_if_no_attempt_may_have_saved_them(stubs: St
     assert raised.value.status == status
 
 
+def retry(reason: str) -> Reply:
+    return Reply({"results": [{"status": "retry", "reason": reason}]})
+
+
+@pytest.mark.parametrize("refusal", [error(429, "over_quota"), retry("over_quota"), error(429, "overloaded")])
+@pytest.mark.parametrize(
+    ("reply", "status"), [(error(503, "unavailable"), 503), (retry("unavailable"), 503), (retry("overloaded"), 429)]
+)
+def test_also_where_that_was_an_earlier_request(stubs: Stubs, reply: Reply, refusal: Reply, status: int) -> None:
+    with pytest.raises(SendError) as raised:
+        Client(stubs(first(reply, then=lambda _: refusal)).url, "key", retry_for=5).send([("shop", link(1))])
+    assert raised.value.status == status
+
+
+def test_a_send_names_a_tenant_in_doubt_before_one_that_was_refused(stubs: Stubs) -> None:
+    def script(seen: Seen) -> Reply:
+        reasons = ["overloaded" if event["tenant"] == "full" else "unavailable" for event in seen.events]
+        return Reply({"results": [{"status": "retry", "reason": reason} for reason in reasons]})
+
+    with pytest.raises(SendError) as raised:
+        Client(stubs(script).url, "key", retry_for=2).send([("full", link(1)), ("shop", link(1))])
+    assert raised.value.status == 503
+
+
+def test_a_quota_that_may_have_been_set_is_not_refused(stubs: Stubs) -> None:
+    stub = stubs(first(error(503, "unavailable"), then=lambda _: error(429, "overloaded", 100)))
+    with pytest.raises(IdgraphError, match="unavailable"):
+        Client(stub.url, "key").call("PUT", "/v1/tenants/shop/quota", {"identifiers": 1})
+
+
 def test_links_are_dated_by_a_time_that_is_kept_for_a_while(stubs: Stubs, clock: Clock) -> None:
     stub = stubs(saved)
     shop = Client(stub.url, "key").tenant("shop")

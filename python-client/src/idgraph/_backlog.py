@@ -8,7 +8,8 @@ from time import monotonic
 
 import msgspec
 
-from ._errors import IdgraphError, SendError
+from ._attempts import Attempts
+from ._errors import IdgraphError, SendError, says_nothing_was_saved
 from ._event import Event
 
 EVENTS_MAX = 10_000
@@ -33,9 +34,8 @@ def fields_of(event: Event) -> bytes:
 
 
 class Backlog:
-    def __init__(self, tenant: str, limit: int = EVENTS_MAX, tenant_id: str | None = None) -> None:
+    def __init__(self, tenant: str, limit: int = EVENTS_MAX) -> None:
         self.tenant = checked_name(tenant)
-        self.tenant_id = tenant_id
         # Each with its fields. Those in flight are the first.
         self.events: deque[tuple[Event, bytes]] = deque()
         self.settled = 0
@@ -48,8 +48,19 @@ class Backlog:
         self.in_doubt_until = 0.0
         self.blamed: frozenset[str] = frozenset()
         self.troubled_since: float | None = None
+        # Those at its events that have been sent and have no result.
+        self.attempts = Attempts()
+        self._attempted = 0
         self._backoff = FIRST_PAUSE_SECONDS
         self._has_shrunk = False
+
+    def attempted(self, sent: int, done: int, of_request: Attempts) -> None:
+        """After a request with its first events, of which the first have got their results."""
+        self._attempted = max(self._attempted, sent) - done
+        if self._attempted:
+            self.attempts.learn_from(of_request)
+        else:
+            self.attempts = Attempts()
 
     def release(self, count: int) -> None:
         for _ in range(count):
@@ -78,9 +89,9 @@ class Backlog:
 
 
 def error_of(backlogs: Sequence[Backlog]) -> SendError | None:
-    """It names the first failure, and hands back the events of all that have failed."""
+    """It hands back the events of all that have failed. It names a refusal only if all were refused."""
     unsent = {each.tenant: [event for event, _ in each.events] for each in backlogs if each.failure}
-    for backlog in backlogs:
+    for backlog in sorted(backlogs, key=lambda each: bool(each.failure and says_nothing_was_saved(each.failure))):
         if cause := backlog.failure:
             message = f"{sum(map(len, unsent.values()))} events have no result; {backlog.tenant}: {cause.message}"
             return SendError(cause.status, cause.code, message, cause.retry_after, unsent=unsent)

@@ -34,7 +34,12 @@ def next_batch(due: Iterable[Backlog], routes: Routes) -> list[Part]:
     first_group = None
     count = size = 0
     for backlog in due:
-        group = (routes.cell_of(backlog.tenant), backlog.troubled_since is None, backlog.goes_alone and backlog.tenant)
+        group = (
+            routes.cell_of(backlog.tenant),
+            backlog.troubled_since is None,
+            backlog.goes_alone and backlog.tenant,
+            backlog.attempts.last_deletion,
+        )
         first_group = first_group or group
         if group != first_group:
             continue

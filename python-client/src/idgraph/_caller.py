@@ -1,15 +1,17 @@
 """Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long."""
 
 import random
+import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from enum import Enum, auto
 from time import monotonic, sleep
 from typing import Generic
 
 import msgspec
 
+from ._attempts import Attempts
 from ._errors import NO_ANSWER, IdgraphError, blames_node, leaves_doubt
 from ._router import Router
 from ._routes import Routes
@@ -51,10 +53,12 @@ class Call(Generic[T]):
     in_doubt_until: float = 0
     # The nodes to try last.
     blamed: frozenset[str] = frozenset()
+    attempts: Attempts = field(default_factory=Attempts)
 
 
 class _Clock(msgspec.Struct):
     now: int | None = None
+    last_deletion: int | None = None
 
 
 _CLOCK = Request("GET", "/v1/key", msgspec.json.Decoder(_Clock).decode)
@@ -70,13 +74,12 @@ def _transfer(request: Request[T], seconds: float) -> float:
     return min(len(request.body) // SLOWEST_BYTES_PER_SECOND, seconds)
 
 
-def _may_have_saved(kind: Kind, failure: IdgraphError) -> bool:
-    return kind in (Kind.LINKS, Kind.DECISIONS) and leaves_doubt(failure)
-
-
-def _in_doubt(doubtful: IdgraphError, refusal: IdgraphError) -> IdgraphError:
-    """The refusal alone would say that nothing was saved."""
-    return replace(doubtful, message=f"{doubtful.message}; other attempts were refused: {refusal.message}")
+def _may_repeat(call: Call[T], error: IdgraphError) -> bool:
+    """A cluster that does not number its deletions cannot keep a second one from the next tenant of the name."""
+    request = call.request
+    deletes = request.method == "DELETE" and re.fullmatch("/v1/tenants/[^/]+", request.path)
+    is_by_name = call.attempts.last_deletion is None and not request.query.get("tenant_id")
+    return error.temporary and not (deletes and is_by_name and leaves_doubt(error))
 
 
 class Caller:
@@ -87,6 +90,7 @@ class Caller:
         self._abandoned_until = 0.0
         # The time that each node last told, and when it did.
         self._told: dict[str, tuple[int | None, float]] = {}
+        self._last_deletion_heard: int | None = None
 
     def call(self, call: Call[T]) -> Answer[T]:
         """A dated call fails only once none of its attempts can come after whatever the program does next."""
@@ -116,24 +120,23 @@ class Caller:
         backoff = FIRST_BACKOFF_SECONDS
         upload = 0
         blamed = set(call.blamed)
-        reported = doubtful = None
+        reported = None
         while True:
             nodes = self.router.ranked(call.way(self.router.routes()), blamed)
             seconds = max(0.001, min(min(patience, self.timeout) + upload, deadline - monotonic()))
             try:
-                if call.kind in (Kind.PLAIN, Kind.LOOKUP):
-                    return self.router.send(nodes[0], call.request, seconds)
-                if call.kind is Kind.LINKS:
-                    return self._attempt_links(nodes[0], call.request, seconds)
-                return self._attempt_dated(nodes, call, seconds)
+                return self._attempt(nodes, call, seconds)
             except IdgraphError as error:
-                if not error.temporary or call.handles(error):
+                if call.attempts.pass_earlier_deletion(error):
+                    continue
+                if not _may_repeat(call, error) or call.handles(error):
                     raise
                 failure = error
             # What one node said tells more than another's silence.
             if reported is None or failure.status != NO_ANSWER:
                 reported = failure
-            doubtful = failure if _may_have_saved(call.kind, failure) else doubtful
+            if call.kind not in (Kind.PLAIN, Kind.LOOKUP):
+                call.attempts.failed(failure)
             # Only now, so that the first node that falls silent is left soon.
             if failure.code == "no_answer" or failure.status == 408:
                 upload = len(call.request.body) // SLOWEST_BYTES_PER_SECOND
@@ -145,22 +148,29 @@ class Caller:
                 blamed = set() if has_tried_all else blamed | {nodes[0]}
                 pause = 0 if call.kind is Kind.LOOKUP and not has_tried_all else pause
             if monotonic() + pause >= deadline:
-                raise _in_doubt(doubtful, reported) if doubtful and reported.status in (408, 429) else reported
+                raise call.attempts.outcome(reported)
             sleep(pause)
 
-    def _attempt_links(self, node: str, request: Request[T], seconds: float) -> Answer[T]:
+    def _attempt(self, nodes: Sequence[str], call: Call[T], seconds: float) -> Answer[T]:
+        if call.kind in (Kind.PLAIN, Kind.LOOKUP):
+            return self.router.send(nodes[0], call.request, seconds)
+        if call.kind is Kind.LINKS:
+            return self._attempt_links(nodes[0], call, seconds)
+        return self._attempt_dated(nodes, call, seconds)
+
+    def _attempt_links(self, node: str, call: Call[T], seconds: float) -> Answer[T]:
         """A proxy that lets only events through gets them undated."""
         end = monotonic() + seconds
         if node not in self._told or monotonic() - self._told[node][1] > CLOCK_KEPT_SECONDS:
             try:
-                self._told[node] = self.router.send(node, _CLOCK, seconds).value.now, monotonic()
+                self._told[node] = self._ask_time(node, seconds), monotonic()
             except IdgraphError as error:
                 if blames_node(error):
                     raise
                 self._told[node] = None, monotonic()
         then, heard = self._told[node]
-        sent_at = None if then is None else then + int(1000 * (monotonic() - heard + _transfer(request, seconds)))
-        return self._send_dated(node, request, sent_at, max(0.001, end - monotonic()))
+        sent_at = None if then is None else then + int(1000 * (monotonic() - heard + _transfer(call.request, seconds)))
+        return self._send_dated(node, call, sent_at, max(0.001, end - monotonic()))
 
     def _attempt_dated(self, nodes: Sequence[str], call: Call[T], seconds: float) -> Answer[T]:
         """An attempt can lie in a paused node's socket, so it names the cluster's time and expires."""
@@ -171,7 +181,7 @@ class Caller:
         before = call.in_doubt_until
         call.in_doubt_until = max(before, monotonic() + transfer + EXPIRY_SECONDS)
         try:
-            return replace(self._send_dated(node, call.request, sent_at, seconds), expiry=call.in_doubt_until)
+            return replace(self._send_dated(node, call, sent_at, seconds), expiry=call.in_doubt_until)
         except IdgraphError as error:
             if not leaves_doubt(error):
                 call.in_doubt_until = before
@@ -179,7 +189,8 @@ class Caller:
                 sleep_until(call.in_doubt_until)
             raise
 
-    def _send_dated(self, node: str, request: Request[T], sent_at: int | None, seconds: float) -> Answer[T]:
+    def _send_dated(self, node: str, call: Call[T], sent_at: int | None, seconds: float) -> Answer[T]:
+        request = call.attempts.next(call.request, self._last_deletion_heard)
         try:
             return self.router.send(node, replace(request, query={**request.query, "sent_at": sent_at}), seconds)
         except IdgraphError as error:
@@ -190,10 +201,15 @@ class Caller:
 
     def _cluster_time(self, nodes: Sequence[str], seconds: float) -> tuple[str, int | None]:
         """A node has none until it has reached its peers. An operator must be able to act even if none has."""
-        if (now := self.router.send(nodes[0], _CLOCK, seconds).value.now) is not None:
+        if (now := self._ask_time(nodes[0], seconds)) is not None:
             return nodes[0], now
         for node in nodes[1:]:
             with suppress(IdgraphError):
-                if (now := self.router.send(node, _CLOCK, OTHER_CLOCK_SECONDS).value.now) is not None:
+                if (now := self._ask_time(node, OTHER_CLOCK_SECONDS)) is not None:
                     return node, now
         return nodes[0], None
+
+    def _ask_time(self, node: str, seconds: float) -> int | None:
+        told = self.router.send(node, _CLOCK, seconds).value
+        self._last_deletion_heard = told.last_deletion
+        return told.now

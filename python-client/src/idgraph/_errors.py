@@ -8,6 +8,15 @@ from ._event import Event
 NO_ANSWER = 0
 
 
+@dataclass(frozen=True, slots=True)
+class Deletion:
+    """The deletion that keeps a retry from a name. It was made by the monotonic time `known_since` at the latest."""
+
+    tenant: str
+    number: int
+    known_since: float
+
+
 @dataclass(eq=False)
 class IdgraphError(Exception):
     """A call that the cluster rejected, or that got no answer before the client stopped retrying.
@@ -21,6 +30,7 @@ class IdgraphError(Exception):
     message: str
     retry_after: float = 0
     as_of: int = 0
+    deletion: Deletion | None = field(default=None, kw_only=True)
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -55,6 +65,15 @@ def may_still_arrive(error: IdgraphError) -> bool:
 def leaves_doubt(error: IdgraphError) -> bool:
     """The same, or a node has passed the request on and has had no answer itself."""
     return may_still_arrive(error) or error.code == "unavailable"
+
+
+def may_have_acted(error: IdgraphError) -> bool:
+    """The same, or a tenant that is set aside may have saved it."""
+    return leaves_doubt(error) or error.code == "set_aside"
+
+
+def says_nothing_was_saved(error: IdgraphError) -> bool:
+    return error.status in (408, 429)
 
 
 def may_be_a_strangers(error: IdgraphError) -> bool:

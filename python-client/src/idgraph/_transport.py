@@ -6,12 +6,13 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from time import monotonic
 from typing import Generic, TypeVar
 from urllib.parse import quote, urlsplit
 
 import msgspec
 
-from ._errors import NO_ANSWER, IdgraphError
+from ._errors import NO_ANSWER, Deletion, IdgraphError
 
 T = TypeVar("T")
 Query = Mapping[str, str | int | None]
@@ -50,6 +51,9 @@ class _Rejection(msgspec.Struct):
     error: str
     message: str = ""
     as_of: int = 0
+    tenant: str = ""
+    deletion: int = 0
+    deletion_age_ms: int = 0
 
 
 class Transport:
@@ -127,4 +131,7 @@ def _rejection(status: int, body: bytes, retry_after: float) -> IdgraphError:
         rejection = msgspec.json.decode(body, type=_Rejection)
     except (msgspec.DecodeError, UnicodeDecodeError):
         rejection = _Rejection("foreign", f"HTTP status {status}")
-    return IdgraphError(status, rejection.error, rejection.message, retry_after, rejection.as_of)
+    error = IdgraphError(status, rejection.error, rejection.message, retry_after, rejection.as_of)
+    if rejection.deletion:
+        error.deletion = Deletion(rejection.tenant, rejection.deletion, monotonic() - rejection.deletion_age_ms / 1000)
+    return error

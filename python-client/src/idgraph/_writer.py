@@ -8,6 +8,7 @@ from time import monotonic
 import msgspec
 
 from ._answers import Result
+from ._attempts import Attempts
 from ._backlog import Backlog, error_of, fields_of
 from ._batch import Part, next_batch
 from ._caller import Call, Caller, Kind, sleep_until
@@ -36,15 +37,13 @@ class Writer:
         self._positions = positions
         self.routes = caller.router.routes
 
-    def send(
-        self, events: Iterable[tuple[str, Event]], path: str = MANY_TENANTS, tenant_id: str | None = None
-    ) -> list[Result]:
-        """Saves the events on the calling thread, one request after another. An ID is that of the path's tenant."""
+    def send(self, events: Iterable[tuple[str, Event]], path: str = MANY_TENANTS) -> list[Result]:
+        """Saves the events on the calling thread, one request after another."""
         backlogs: dict[str, Backlog] = {}
         order = []
         for tenant, event in events:
             if tenant not in backlogs:
-                backlogs[tenant] = Backlog(tenant, tenant_id=tenant_id)
+                backlogs[tenant] = Backlog(tenant)
             backlogs[tenant].events.append((event, fields_of(event)))
             order.append(tenant)
         try:
@@ -59,15 +58,16 @@ class Writer:
 
     def post(self, parts: Sequence[Part], path: str = MANY_TENANTS) -> None:
         """Gives each part its final results, and a failure if its tenant can go no further."""
+        call = self._call_for(parts, path)
         try:
-            answer = self._caller.call(self._call_for(parts, path))
+            answer = self._caller.call(call)
         except IdgraphError as error:
             for part in parts:
-                self._rejected(part, error, is_alone=len(parts) == 1)
+                self._rejected(part, error, call.attempts, is_alone=len(parts) == 1)
         else:
             start = 0
             for part in parts:
-                self._answered(part, answer.value[start : start + len(part.events)], answer)
+                self._answered(part, answer.value[start : start + len(part.events)], answer, call.attempts)
                 start += len(part.events)
         self._caller.wait_out(max((part.backlog.in_doubt_until for part in parts if part.failure), default=0))
 
@@ -101,14 +101,21 @@ class Writer:
             "POST",
             path,
             partial(_decode, sum(len(part.events) for part in parts)),
-            {"timeout": millis} if path == MANY_TENANTS else {"tenant_id": first.tenant_id},
+            {"timeout": millis} if path == MANY_TENANTS else {},
             b"".join([part.lines() for part in parts]),
         )
         ops = {event.op for part in parts for event, _ in part.events}
         kind = Kind.LINKS if ops == {"link"} else Kind.DECISIONS
-        return Call(request, kind, way, handles=lambda error: error.code == "over_quota", blamed=first.blamed)
+        return Call(
+            request,
+            kind,
+            way,
+            handles=lambda error: error.code == "over_quota",
+            blamed=first.blamed,
+            attempts=Attempts.shared([part.backlog.attempts for part in parts]),
+        )
 
-    def _answered(self, part: Part, results: list[Result], answer: Answer[list[Result]]) -> None:
+    def _answered(self, part: Part, results: list[Result], answer: Answer[list[Result]], attempts: Attempts) -> None:
         """A tenant's saved events are a prefix of its valid ones. All from the first that is not go again."""
         backlog, unsaved = part.backlog, None
         for result in results:
@@ -116,6 +123,7 @@ class Writer:
                 unsaved = result
                 break
             part.results.append(result)
+        backlog.attempted(len(results), len(part.results), attempts)
         if part.results:
             backlog.progressed(len(part.results))
             self._positions.observe(backlog.tenant, max([result.position for result in part.results]))
@@ -131,26 +139,34 @@ class Writer:
         elif unsaved:
             backlog.shrink(len(results))
 
-    def _rejected(self, part: Part, error: IdgraphError, is_alone: bool) -> None:
-        if error.code == "over_quota":
+    def _rejected(self, part: Part, error: IdgraphError, attempts: Attempts, is_alone: bool) -> None:
+        backlog = part.backlog
+        backlog.attempted(len(part.events), 0, attempts)
+        if deletion := error.deletion:
+            # The request was refused whole, and its other tenants go again at once.
+            if deletion.tenant == backlog.tenant and not backlog.attempts.pass_earlier_deletion(error):
+                part.failure = error
+        elif error.code == "over_quota":
             self._postpone(part, error)
         elif error.status == 413 and (len(part.events) > 1 or not is_alone):
             # Nothing was saved. Halving finds the event at fault, so that it takes no others with it.
-            part.backlog.goes_alone = True
-            part.backlog.shrink(len(part.events))
+            backlog.goes_alone = True
+            backlog.shrink(len(part.events))
         elif error.code == "too_large":
             part.results.append(Result("refused", reason=error.code, message=error.message))
+            backlog.attempted(1, 1, attempts)
         else:
-            part.failure = error
+            part.failure = backlog.attempts.outcome(error)
 
     def _postpone(self, part: Part, error: IdgraphError) -> None:
+        part.backlog.attempts.failed(error)
         pause = error.retry_after
         if error.code == "over_quota":
             # Only a smaller batch may ever pass.
             part.backlog.shrink(len(part.events))
             pause = max(pause, OVER_QUOTA_SECONDS)
         if not part.backlog.postpone(pause, self._caller.retry_for):
-            part.failure = error
+            part.failure = part.backlog.attempts.outcome(error)
 
 
 def _decode(count: int, body: bytes) -> list[Result]:

@@ -225,6 +225,15 @@ class CallFuzzTest {
                         .varint(tenant.id())
                         .varint(7));
         add(
+                Method.REPORT_LOOKUP_RANGES,
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .varint(1)
+                        .varint(tenant.id())
+                        .i64(1)
+                        .i64(2)
+                        .varint(7));
+        add(
                 Method.SURVEY_USAGE,
                 new ByteWriter().varint(tenant.home()).varint(1).varint(tenant.id()));
         add(Method.RANK_TENANTS, new ByteWriter().varint(tenant.home()));

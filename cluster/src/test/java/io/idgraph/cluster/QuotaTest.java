@@ -20,6 +20,7 @@ import io.idgraph.simulated.Machine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
@@ -32,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas and usage, on simulated time. */
 class QuotaTest {
@@ -287,9 +287,9 @@ class QuotaTest {
     }
 
     @Test
-    @ExpectedToFail("a report that has had no answer for 5 seconds is dropped, since it may have been counted")
     void lookupsOutlastANetworkCut() {
-        TenantEntry shop = fixture.tenant("shop", 1);
+        fixture.tenant("shop", 1);
+        TenantEntry shop = cluster.call("n2", service -> service.tenant("shop"));
         metering("n2").lookupCounter(shop).accept(200);
         cluster.world.network().isolate(List.of("n2"));
         cluster.world.runFor(12_000);
@@ -297,6 +297,36 @@ class QuotaTest {
         cluster.world.runFor(25_000);
 
         assertThat(usage("shop").lookups()).isEqualTo(200);
+    }
+
+    /** Cuts and restarts hit reporters and leaders at any point of a report, and the home moves meanwhile. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void eachLookupCountsOnceThroughFaults(int seed) {
+        var random = new SplittableRandom(seed);
+        TenantEntry shop = fixture.tenant("shop", 2);
+        long made = 0;
+        for (int round = 0; round < 12; round++) {
+            for (String node : List.of("n0", "n1", "n2")) {
+                int lookups = random.nextInt(1, 100);
+                metering(node).lookupCounter(shop).accept(lookups);
+                made += lookups;
+            }
+            cluster.world.runFor(random.nextInt(9_000));
+            cluster.world.network().isolate(List.of("n" + random.nextInt(3)));
+            cluster.world.runFor(random.nextInt(15_000));
+            cluster.world.network().heal();
+            if (round % 4 == 1) {
+                cluster.world.runFor(3_000);
+                cluster.moveHome(shop, shop.wantedShards().get(random.nextInt(2)), shop.wantedShards());
+            } else if (round % 4 == 3) {
+                cluster.world.runFor(25_000);
+                cluster.nodeMachines().forEach(Machine::kill);
+                cluster.startStopped();
+            }
+        }
+
+        assertThat(usage("shop").lookups()).isEqualTo(made);
     }
 
     @Test

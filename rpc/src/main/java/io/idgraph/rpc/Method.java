@@ -90,7 +90,9 @@ public enum Method {
     NOTE_DEBT,
     END_HOME,
     LIST_POSITIONS_KEPT,
-    LIST_STAND_IN_MEMBERS;
+    LIST_STAND_IN_MEMBERS,
+    /** Since level 3. */
+    REPORT_LOOKUP_RANGES;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

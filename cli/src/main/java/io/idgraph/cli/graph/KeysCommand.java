@@ -7,7 +7,6 @@ import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Request;
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,9 +70,17 @@ public final class KeysCommand {
         @Option(names = "--name", paramLabel = "TEXT", description = "A reminder of what it is for.")
         private String name = "";
 
+        @Option(
+                names = "--request-id",
+                paramLabel = "UUID",
+                description = "Random and secret. With the same one, the same command gives the same key again.")
+        private @Nullable String requestId;
+
         @Override
         Request request() {
-            return Request.of("POST", "keys").withJson(Map.of("scope", scope, "name", name));
+            record Fields(
+                    String scope, String name, @Nullable String requestId) {}
+            return Request.of("POST", "keys").withJson(new Fields(scope, name, requestId));
         }
     }
 

@@ -1,11 +1,15 @@
 package io.idgraph.cluster.quota;
 
+import io.idgraph.cluster.quota.QuotaMessages.ReportLookupRanges;
 import io.idgraph.cluster.quota.QuotaMessages.ReportLookups;
 import io.idgraph.cluster.quota.QuotaMessages.TenantLookups;
 import io.idgraph.cluster.shard.Commands.CountLookups;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.CountedLookups;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.control.api.Feature;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
@@ -25,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gathers all loops' counts of lookups at a shard's leader, and logs each tenant's sum now and then. */
 final class LookupLedger {
-    /** How long a report may be sent again. */
+    /** How long a report without numbers may be sent again. */
     static final long REPORT_MILLIS_MAX = 5_000;
 
     private static final long LOG_MILLIS = 5_000;
@@ -36,9 +40,16 @@ final class LookupLedger {
     private final LookupCounters counters;
 
     /** By shard and tenant. */
-    private final Map<Integer, Map<Integer, Long>> unlogged = new HashMap<>();
+    private final Map<Integer, Map<Integer, Unlogged>> unlogged = new HashMap<>();
 
     private final Set<Long> recentReports = new HashSet<>();
+
+    private static final class Unlogged {
+        /** Each loop's latest, which has all that the home lacks of its earlier ones. */
+        final Map<Long, CountedLookups.Range> byReporter = new LinkedHashMap<>();
+
+        long unnumbered;
+    }
 
     LookupLedger(Loop loop, Shards shards, Rankings rankings, LookupCounters counters) {
         this.counters = counters;
@@ -48,6 +59,13 @@ final class LookupLedger {
     }
 
     void serve(Calls calls) {
+        calls.serve(Method.REPORT_LOOKUP_RANGES, (_, in) -> {
+            var report = ReportLookupRanges.read(in);
+            Shard shard = shards.leader(report.shard());
+            var reply = new ByteWriter();
+            report.ranges().forEach(of -> reply.varint(take(shard, of.tenant(), of.range())));
+            return CompletableFuture.completedFuture(reply);
+        });
         calls.serve(Method.REPORT_LOOKUPS, (_, in) -> {
             var report = ReportLookups.read(in);
             int shard = shards.leader(report.shard()).id();
@@ -55,42 +73,58 @@ final class LookupLedger {
             if (recentReports.add(id)) {
                 loop.schedule(2 * REPORT_MILLIS_MAX, () -> recentReports.remove(id));
                 for (TenantLookups count : report.counts()) {
-                    sumsOf(shard).merge(count.tenant(), count.lookups(), Long::sum);
+                    unloggedOf(shard, count.tenant()).unnumbered += count.lookups();
                 }
             }
             return CompletableFuture.completedFuture(new ByteWriter(0));
         });
     }
 
-    private Map<Integer, Long> sumsOf(int shard) {
+    /** Gives how many of them are counted already. Their reporter keeps the others until it hears that of them too. */
+    private long take(Shard shard, int tenantId, CountedLookups.Range range) {
+        TenantReplica tenant = shard.tenant(tenantId);
+        HomeReplica home = tenant == null ? null : tenant.ownership().active();
+        if (home == null || !Feature.NUMBERED_LOOKUPS.isOnAt(shard.level())) {
+            return 0;
+        }
+        long counted = home.countedLookups().countedOf(range);
+        if (counted < range.count()) {
+            unloggedOf(shard.id(), tenantId).byReporter.put(range.reporter(), range);
+        }
+        return counted;
+    }
+
+    private Unlogged unloggedOf(int shard, int tenant) {
         return unlogged.computeIfAbsent(shard, _ -> {
-            loop.schedule(LOG_MILLIS, () -> log(shard));
-            return new LinkedHashMap<>();
-        });
+                    loop.schedule(LOG_MILLIS, () -> log(shard));
+                    return new LinkedHashMap<>();
+                })
+                .computeIfAbsent(tenant, _ -> new Unlogged());
     }
 
     private void log(int shardId) {
-        Map<Integer, Long> sums = Objects.requireNonNull(unlogged.remove(shardId));
+        Map<Integer, Unlogged> sums = Objects.requireNonNull(unlogged.remove(shardId));
         int[] tenants = sums.keySet().stream().mapToInt(Integer::intValue).toArray();
         rankings.noteLookups(shardId, tenants);
         Futures.detach(ShortTasks.forEach(loop, tenants, id -> {
-            long sum = sums.getOrDefault(id, 0L);
+            Unlogged sum = Objects.requireNonNull(sums.get(id));
             Futures.whenDone(Futures.attempt(() -> log(shardId, id, sum)), (_, error) -> {
                 if (error != null
                         && (error.failure() == Failure.TRY_OTHER_NODE || error.failure() == Failure.HOME_MOVED)) {
                     // It was not logged, so it goes to the new leader or home with this loop's next report.
-                    counters.of(id).accept((int) Math.min(sum, Integer.MAX_VALUE));
+                    counters.of(id).accept((int) Math.min(sum.unnumbered, Integer.MAX_VALUE));
                 }
             });
         }));
     }
 
-    private CompletableFuture<List<Outcomes>> log(int shardId, int tenantId, long sum) {
+    private CompletableFuture<List<Outcomes>> log(int shardId, int tenantId, Unlogged sum) {
         Shard shard = shards.leader(shardId);
         TenantReplica tenant = shard.tenant(tenantId);
         if (tenant == null || tenant.ownership().active() == null) {
             throw ServiceException.tryOtherNode();
         }
-        return shard.propose(new CountLookups(sum).commandFor(tenant.ref()));
+        return shard.propose(
+                new CountLookups(sum.unnumbered, List.copyOf(sum.byReporter.values())).commandFor(tenant.ref()));
     }
 }

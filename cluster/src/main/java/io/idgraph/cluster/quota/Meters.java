@@ -40,13 +40,13 @@ public final class Meters implements Metering {
     private final Rankings rankings;
     private final UsageSurveys surveys;
 
-    public Meters(Loop loop, GroupCalls groups, Directory directory, Shards shards) {
+    public Meters(Loop loop, GroupCalls groups, Directory directory, Shards shards, String localNode) {
         this.loop = loop;
         this.groups = groups;
         this.directory = directory;
         this.shards = shards;
         leases = new Leases(loop, groups, directory);
-        counters = new LookupCounters(loop, groups, directory);
+        counters = new LookupCounters(loop, groups, directory, localNode);
         rankings = new Rankings(loop);
         surveys = new UsageSurveys(loop, groups);
     }

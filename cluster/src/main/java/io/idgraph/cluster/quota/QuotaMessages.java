@@ -1,5 +1,6 @@
 package io.idgraph.cluster.quota;
 
+import io.idgraph.cluster.state.CountedLookups;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -31,7 +32,22 @@ final class QuotaMessages {
         }
     }
 
-    /** The ID is random, and lets the leader count a repeated report once. */
+    /** The reply says of each range how many of its lookups are counted. */
+    record ReportLookupRanges(int shard, List<TenantRange> ranges) {
+        static ReportLookupRanges read(ByteReader in) {
+            return new ReportLookupRanges(
+                    in.smallVarint(),
+                    in.list(item -> new TenantRange(item.smallVarint(), CountedLookups.Range.read(item))));
+        }
+
+        ByteWriter encode() {
+            return new ByteWriter().varint(shard).list(ranges, (of, out) -> of.range.writeTo(out.varint(of.tenant)));
+        }
+    }
+
+    record TenantRange(int tenant, CountedLookups.Range range) {}
+
+    /** Level 2's report. The ID is random, and lets the leader count a repeated report once. */
     record ReportLookups(int shard, long id, List<TenantLookups> counts) {
         static ReportLookups read(ByteReader in) {
             var report = new ReportLookups(in.smallVarint(), in.i64(), new ArrayList<>());

@@ -251,8 +251,7 @@ final class CommandRunner {
                         .recent()
                         .forgetThrough(ForgetEpochs.read(body).through());
             case PURGE -> purge(Purges.Reach.read(body));
-            case COUNT_LOOKUPS ->
-                ownership.require().chain().countLookups(CountLookups.read(body).lookups());
+            case COUNT_LOOKUPS -> countLookups(CountLookups.read(body));
             case NOTE_PURGES -> ownership.require().notePurges(Purges.read(body));
             case REPLAY -> replay(ReplayRecord.read(body), budget);
             case SET_ASIDE, DROP, BEGIN_STAND_IN, FINISH_STAND_IN ->
@@ -266,6 +265,14 @@ final class CommandRunner {
             return EventBatch.of(body);
         }
         return Objects.requireNonNull(LogEntry.eventsOf(ReplayRecord.read(body).record()));
+    }
+
+    private void countLookups(CountLookups order) {
+        HomeReplica home = ownership.require();
+        home.chain().countLookups(order.lookups());
+        order.ranges()
+                .forEach(
+                        range -> home.chain().countLookups(home.countedLookups().add(range)));
     }
 
     private void purge(Purges.Reach reach) {

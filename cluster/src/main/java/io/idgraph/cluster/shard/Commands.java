@@ -1,6 +1,7 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.state.CountedLookups;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
@@ -10,6 +11,7 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The bodies of commands that have no type elsewhere, each named after its {@link Command.Kind}. They are stored. */
@@ -182,13 +184,18 @@ public final class Commands {
         }
     }
 
-    public record CountLookups(long lookups) {
+    /** @param lookups those that were reported without numbers, as all are before level 3 */
+    public record CountLookups(long lookups, List<CountedLookups.Range> ranges) {
         public static CountLookups read(ByteReader in) {
-            return new CountLookups(in.varint());
+            return new CountLookups(in.varint(), in.hasMore() ? in.list(CountedLookups.Range::read) : List.of());
         }
 
         public Command commandFor(TenantRef tenant) {
-            return Command.of(Command.Kind.COUNT_LOOKUPS, tenant, new ByteWriter(Long.BYTES).varint(lookups));
+            var body = new ByteWriter(Long.BYTES).varint(lookups);
+            return Command.of(
+                    Command.Kind.COUNT_LOOKUPS,
+                    tenant,
+                    ranges.isEmpty() ? body : body.list(ranges, CountedLookups.Range::writeTo));
         }
     }
 

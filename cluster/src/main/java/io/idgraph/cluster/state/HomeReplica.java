@@ -34,6 +34,7 @@ public final class HomeReplica {
     private final LostPositions lost = new LostPositions();
     private final IdGap idGap = new IdGap();
     private final LogChain chain = new LogChain();
+    private final CountedLookups countedLookups = new CountedLookups();
     private Purges purges = Purges.NONE;
     private View view;
 
@@ -160,6 +161,10 @@ public final class HomeReplica {
     public void repairsDone(ByteReader progress) {
         rules.repairsDone(progress);
         chain.repairedBefore(Math.min(rules.repairs().earliestSplit(), rules.position() + 1), rules.edition());
+    }
+
+    public CountedLookups countedLookups() {
+        return countedLookups;
     }
 
     public LogChain chain() {
@@ -413,7 +418,11 @@ public final class HomeReplica {
         ledger.varint(unearnedPositions);
         idGap.writeTo(ledger);
         chain.writeTo(ledger);
-        purges.writeTo(ledger);
+        if (countedLookups.isEmpty()) {
+            purges.writeTo(ledger);
+        } else {
+            countedLookups.writeTo(purges.writeWhole(ledger));
+        }
         return Snapshots.concat(List.of(Snapshots.of(ledger), overflows, snapshotOfRules()));
     }
 
@@ -482,6 +491,9 @@ public final class HomeReplica {
         if (in.hasMore()) { // Version 4 ends here.
             chain.restore(in);
             purges = Purges.read(in);
+        }
+        if (in.hasMore()) { // Level 2 ends here.
+            countedLookups.restore(in);
         }
     }
 

@@ -122,6 +122,12 @@ public record Purges(
         return countedIn == 0 ? out : out.i64(countedIn);
     }
 
+    /** In a form that something may follow. */
+    ByteWriter writeWhole(ByteWriter out) {
+        writeTo(out);
+        return countedIn == 0 ? out.i64(0) : out;
+    }
+
     /** The position through which no node's files have erased values. It falls while a redelivery awaits its own purge. */
     public long offNodes(Erasures erasures) {
         return offWith(done.last(), erasures);

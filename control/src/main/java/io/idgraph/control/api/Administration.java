@@ -24,6 +24,17 @@ public interface Administration {
     @Nullable
     TenantEntry cachedTenant(String name);
 
+    /** The number of the last deletion of any tenant in this node's copy, or 0. Null before {@link Feature#NUMBERED_DELETIONS}. */
+    @Nullable
+    Long cachedLastDeletion();
+
+    /** The last deletion of this name in this node's copy, if it came after the one with that number. */
+    @Nullable
+    NumberedDeletion cachedDeletionAfter(long number, String name);
+
+    /** Its age is for how long this node has known of it, by a clock that is never set. */
+    record NumberedDeletion(long number, long ageMillis) {}
+
     /** Those in this node's copy. Call it on the loop, but read the list elsewhere, since that is what takes time. */
     List<TenantEntry> cachedTenants();
 
@@ -36,7 +47,7 @@ public interface Administration {
     /**
      * Fails with {@code UNKNOWN_TENANT}, or with {@code CONFLICT} if the tenant has too many keys. Here and below, the
      * tenant may be {@link KeyEntry#EVERY_TENANT}. The key is only ever for the tenant that this node knows by the name
-     * at the moment of the call.
+     * at the moment of the call. Making a key again changes nothing, and fails with {@code CONFLICT} once it is revoked.
      */
     CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name);
 

@@ -8,7 +8,13 @@ public enum Feature {
     KEY_LEASE(Levels.THIRD),
 
     /** A request to recover a tenant can accept that erasures are lost. */
-    LOST_ERASURES_CONSENT(Levels.THIRD);
+    LOST_ERASURES_CONSENT(Levels.THIRD),
+
+    /** The catalog keeps the version of each name's last deletion, so that a retry can be kept from the successor. */
+    NUMBERED_DELETIONS(Levels.THIRD),
+
+    /** Loops report lookups by their numbers, and homes keep how far they have counted each loop's. */
+    NUMBERED_LOOKUPS(Levels.THIRD);
 
     private final int since;
 

@@ -1,6 +1,7 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Feature;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -81,6 +82,9 @@ final class CatalogFormat {
             catalog.level = in.smallVarint();
         }
         catalog.backup = catalog.storedFormat > 3 ? BackupSetting.read(in) : BackupSetting.NONE;
+        if (Feature.NUMBERED_DELETIONS.isOnAt(catalog.level)) {
+            catalog.deleted().restoreVersions(in);
+        }
         return catalog;
     }
 
@@ -114,7 +118,7 @@ final class CatalogFormat {
         out.list(
                 catalog.retiredAt.entrySet(),
                 (node, item) -> item.string(node.getKey()).varint(node.getValue()));
-        return catalog.former
+        catalog.former
                 .writeTo(out)
                 .add(catalog.losses()::writeTo)
                 .strings(catalog.unconfirmedLeavers)
@@ -122,6 +126,7 @@ final class CatalogFormat {
                 .add(catalog.deleted()::writeTo)
                 .varint(catalog.level)
                 .add(catalog.backup::writeTo);
+        return Feature.NUMBERED_DELETIONS.isOnAt(catalog.level) ? out.add(catalog.deleted()::writeVersions) : out;
     }
 
     private static int idAfter(long version, Stream<Integer> used) {

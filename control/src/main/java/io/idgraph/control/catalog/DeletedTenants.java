@@ -1,6 +1,7 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.Deletion;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -13,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Every deletion, kept for ever so that nothing which goes back can undo one. */
@@ -21,6 +24,26 @@ public final class DeletedTenants {
     private final Map<String, Integer> erasByName = new HashMap<>();
     private final Map<String, List<Integer>> numbersByName = new HashMap<>();
     private final Map<Integer, Set<Long>> rootsByTenant = new HashMap<>();
+
+    /** The catalog's version after each name's last deletion. Versions order them without any clock. */
+    private final Map<String, Long> versionsByName = new ConcurrentHashMap<>();
+
+    private volatile long lastVersion;
+
+    /** That of the last deletion since {@link Feature#NUMBERED_DELETIONS}, or 0. Any thread. */
+    public long lastVersion() {
+        return lastVersion;
+    }
+
+    /** The same for one name. */
+    public long lastVersionOf(String name) {
+        return versionsByName.getOrDefault(name, 0L);
+    }
+
+    void number(String name, long version) {
+        versionsByName.put(name, version);
+        lastVersion = Math.max(lastVersion, version);
+    }
 
     public Collection<Deletion> all() {
         return Collections.unmodifiableCollection(byLineage.values());
@@ -70,5 +93,16 @@ public final class DeletedTenants {
 
     void writeTo(ByteWriter out) {
         out.list(all(), Deletion::writeTo);
+    }
+
+    void restoreVersions(ByteReader in) {
+        in.list(item -> Map.entry(item.string(), item.varint()))
+                .forEach(last -> number(last.getKey(), last.getValue()));
+    }
+
+    void writeVersions(ByteWriter out) {
+        out.list(
+                new TreeMap<>(versionsByName).entrySet(),
+                (last, item) -> item.string(last.getKey()).varint(last.getValue()));
     }
 }

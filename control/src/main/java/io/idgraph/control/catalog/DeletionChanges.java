@@ -1,6 +1,7 @@
 package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.Deletion;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.control.api.Verdict;
@@ -61,6 +62,9 @@ public record DeletionChanges(Catalog catalog) {
                 .sorted(Comparator.comparingInt(TenantEntry::id))
                 .toList();
         for (TenantEntry entry : ended) {
+            if (Feature.NUMBERED_DELETIONS.isOnAt(catalog.level()) && !entry.isStandIn()) {
+                catalog.deleted().number(entry.name(), catalog.version() + 1);
+            }
             catalog.keys().of(entry.name()).forEach(key -> catalog.keys().revoke(key.hash()));
             catalog.endWithName(entry);
             catalog.losses().restartCensus();

@@ -227,6 +227,10 @@ public final class LeaderRequests {
 
     private void requireMade(KeyEntry key) {
         require(
+                catalog.keys().findRevoked(key.id()) == null,
+                Failure.CONFLICT,
+                "the key that this request made has been revoked");
+        require(
                 catalog.keys().find(key.hash()) != null,
                 Failure.CONFLICT,
                 "a tenant may have at most " + ApiKeys.PER_TENANT_MAX + " keys, and a cluster " + ApiKeys.TOTAL_MAX);

@@ -7,6 +7,7 @@ import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.control.identity.IdentityScreen;
+import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
@@ -14,7 +15,10 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -25,10 +29,15 @@ public final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final long SAVE_REST_MILLIS = 200;
 
+    private final Loop loop;
     private final Network network;
     private final CatalogFile file;
     private final PacedJob saves;
     private final long activeAtStart;
+
+    /** By a deletion's version, when this copy came to have it and all earlier ones. */
+    private final NavigableMap<Long, Long> deletionsKnownAt = new ConcurrentSkipListMap<>();
+
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
     private long ownGroupsVersion;
@@ -46,6 +55,7 @@ public final class CatalogCopy {
     private boolean saveFailed;
 
     public CatalogCopy(Platform platform) {
+        loop = platform.loop();
         network = platform.network();
         file = new CatalogFile(platform.disk());
         CatalogFile.Content saved = file.load();
@@ -57,6 +67,7 @@ public final class CatalogCopy {
 
         outsider = lacksSelf();
         saves = new PacedJob(platform.loop(), () -> SAVE_REST_MILLIS, this::writeFile);
+        noteDeletions();
         learnAllAddresses();
     }
 
@@ -186,12 +197,23 @@ public final class CatalogCopy {
             }
         }
         if (catalog.version() != before) {
+            noteDeletions();
             levelListener.accept(catalog.level());
 
             outsider = lacksSelf();
             edits++;
         }
         Futures.detach(save());
+    }
+
+    /** For how long this copy has had the deletion with this version, which is no younger than that. Any thread. */
+    long millisSinceDeletion(long version) {
+        Map.Entry<Long, Long> known = deletionsKnownAt.ceilingEntry(version);
+        return known == null ? 0 : loop.millis() - known.getValue();
+    }
+
+    private void noteDeletions() {
+        deletionsKnownAt.putIfAbsent(catalog.deleted().lastVersion(), loop.millis());
     }
 
     boolean isSaved() {

@@ -4,6 +4,7 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.CensusView;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ClusterView.NodeProblem;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -12,6 +13,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.DeletedTenants;
 import io.idgraph.control.catalog.LossRecords;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.message.Ask;
@@ -27,6 +29,7 @@ import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -121,6 +124,21 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
+    public @Nullable Long cachedLastDeletion() {
+        Catalog catalog = copy.catalog();
+        return Feature.NUMBERED_DELETIONS.isOnAt(catalog.level())
+                ? catalog.deleted().lastVersion()
+                : null;
+    }
+
+    @Override
+    public @Nullable NumberedDeletion cachedDeletionAfter(long number, String name) {
+        DeletedTenants deleted = copy.catalog().deleted();
+        long last = deleted.lastVersion() <= number ? 0 : deleted.lastVersionOf(name);
+        return last <= number ? null : new NumberedDeletion(last, copy.millisSinceDeletion(last));
+    }
+
+    @Override
     public List<TenantEntry> cachedTenants() {
         return copy.catalog().image().listTenants();
     }
@@ -152,7 +170,8 @@ public final class LocalAdministration implements Administration {
         return Futures.attempt(() -> {
             var key = new KeyEntry(hash, tenant, scope, directory.roughMillis(), name);
             return link.askLeader(Ask.CREATE_KEY, out -> key.writeTo(out.string(tenant)), deadline())
-                    .thenApply(_ -> key);
+                    .thenApply(_ ->
+                            Objects.requireNonNullElse(copy.catalog().keys().find(hash), key));
         });
     }
 

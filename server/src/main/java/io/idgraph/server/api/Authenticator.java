@@ -10,18 +10,23 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.netty.util.AttributeKey;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** Makes keys, and tells whose a key is. Known keys are compared by hash alone, so timing gives none away. */
 final class Authenticator {
     private static final String KEY_PREFIX = "idg_";
     private static final int KEY_BYTES = 24;
+    private static final String DERIVATION = "HmacSHA256";
     private static final long LATE_CHECK_MILLIS = 500;
     private static final String BEARER = "Bearer ";
     private static final String BASIC = "Basic ";
@@ -45,6 +50,21 @@ final class Authenticator {
         byte[] secret = new byte[KEY_BYTES];
         random.nextBytes(secret);
         return KEY_PREFIX + HexFormat.of().formatHex(secret);
+    }
+
+    /**
+     * The same key for each repeat of one request, on any node, so that none needs to be remembered. Only its caller's key,
+     * which the cluster does not store, can derive it.
+     */
+    static String keyFor(Request request, String purpose) {
+        try {
+            Mac mac = Mac.getInstance(DERIVATION);
+            mac.init(new SecretKeySpec(
+                    Objects.requireNonNull(headerKey(request, false)).getBytes(UTF_8), DERIVATION));
+            return KEY_PREFIX + HexFormat.of().formatHex(mac.doFinal(purpose.getBytes(UTF_8)), 0, KEY_BYTES);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JVM must have " + DERIVATION, e);
+        }
     }
 
     /** The key in the Authorization header: a Bearer token, or the user name of Basic credentials. */

@@ -8,6 +8,7 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.NodeHealth;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.HttpError;
@@ -20,10 +21,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** Makes, lists and revokes keys: a tenant's own under its path, and those for every tenant under {@code /v1}. */
 record KeyCalls(Tenants tenants, BackupService backups, Authenticator authenticator, NodeHealth health) {
     private static final int NAME_CHARACTERS_MAX = 100;
+
+    /** Too long to be guessed, if it is random. */
+    private static final Pattern REQUEST_ID = Pattern.compile("[!-~]{32,128}");
 
     List<Route> routes() {
         List<Route> routes = new ArrayList<>(routesAt(Route.TENANT + "/keys", Access.TENANT_ADMIN));
@@ -41,7 +46,7 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
     }
 
     private CompletableFuture<Response> create(Call call) {
-        JsonNode body = JsonBody.read(call, List.of("scope", "name"));
+        JsonNode body = JsonBody.read(call, List.of("scope", "name", "request_id"));
         KeyScope scope = Arrays.stream(KeyScope.values())
                 .filter(candidate ->
                         Caller.textOf(candidate).equals(body.path("scope").asText()))
@@ -54,13 +59,29 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
         JsonBody.require(
                 (!body.hasNonNull("name") || body.get("name").isTextual()) && name.length() <= NAME_CHARACTERS_MAX,
                 "name must be text of at most " + NAME_CHARACTERS_MAX + " characters");
-        String key = authenticator.newKey();
-        return onLoop(call, administration -> administration.createKey(ownerIn(call), KeyHash.of(key), scope, name))
-                .thenApply(entry -> Response.json(json -> {
-                            json.writeStringField("key", key);
-                            write(json, entry);
-                        })
-                        .withHeader("cache-control", "no-store"));
+        String requestId =
+                body.hasNonNull("request_id") ? body.get("request_id").asText() : null;
+        JsonBody.require(
+                requestId == null || REQUEST_ID.matcher(requestId).matches(),
+                "request_id must be 32 to 128 random ASCII characters without spaces, such as a UUID");
+        return onLoop(call, administration -> {
+            String key = requestId == null ? authenticator.newKey() : keyFor(call, requestId, scope, name);
+            return administration
+                    .createKey(ownerIn(call), KeyHash.of(key), scope, name)
+                    .thenApply(entry -> Response.json(json -> {
+                                json.writeStringField("key", key);
+                                write(json, entry);
+                            })
+                            .withHeader("cache-control", "no-store"));
+        });
+    }
+
+    /** A tenant's seed is secret, so an admin whose own key is revoked cannot work this one out. */
+    private String keyFor(Call call, String requestId, KeyScope scope, String name) {
+        TenantEntry tenant = tenants.administration().cachedTenant(ownerIn(call));
+        String seed = tenant == null ? "" : Long.toString(tenant.seed());
+        return Authenticator.keyFor(
+                call.request(), String.join(" ", requestId, ownerIn(call), seed, scope.name(), name));
     }
 
     private CompletableFuture<Response> list(Call call) {
@@ -96,6 +117,10 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
             json.writeStringField("scope", Caller.textOf(caller.scope()));
             json.writeBooleanField("cluster_admin", caller.isClusterAdmin());
             writeTimeIfAgreed(json);
+            Long lastDeletion = tenants.administration().cachedLastDeletion();
+            if (lastDeletion != null) {
+                json.writeNumberField(MeantTenant.LAST_DELETION, lastDeletion);
+            }
         }));
     }
 

@@ -17,12 +17,14 @@ import io.idgraph.server.intake.Recipient;
 import io.idgraph.server.intake.RequestTooLargeException;
 import io.idgraph.server.intake.Submission;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Saves and answers one parsed request for many tenants. */
@@ -61,9 +63,22 @@ final class MixedRequest {
     CompletableFuture<Response> save(MixedSubmission mixed, WriteTicket ticket, long timeoutMillis) {
         tenants.meant().requireKey(call);
         receipt.requireDated(mixed.parsed());
+        if (tenants.meant().followsAnyDeletion(call)) {
+            requireNoSuccessor(mixed);
+        }
         return tenants.quotas()
                 .screen(call, mixed.parts())
                 .thenCompose(screened -> save(mixed, screened, ticket, timeoutMillis));
+    }
+
+    /** The events of a name that nobody has are refused as ever. A successor that is only found later gets none either. */
+    private void requireNoSuccessor(MixedSubmission mixed) {
+        Stream.concat(
+                        Arrays.stream(mixed.parts().tenants()),
+                        mixed.unparsed().stream()
+                                .flatMap(events -> Stream.ofNullable(
+                                        tenants.administration().cachedTenant(events.name()))))
+                .forEach(tenant -> tenants.meant().requireNoLaterDeletion(call, tenant.name()));
     }
 
     private CompletableFuture<Response> save(

@@ -9,6 +9,7 @@ import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A tenant's policy and recent refusals. */
 record TenantCalls(Tenants tenants, NodeHealth health) {
     private static final long QUOTA_WAIT_MILLIS = 500;
+    private static final long CONTROL_WAIT_MILLIS = 3_000;
 
     private record Notice(String kind, String type, String message) {
         static Notice mostlyShared(String type) {
@@ -73,10 +75,35 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
                                                         starts)))));
         return (mayCreate
                         ? call.inTime(limit ->
-                                put.apply(tenants.service().within(limit), it -> it.putTenant(call.tenant(), change)))
+                                put.apply(tenants.service().within(limit), it -> putOrRepeat(it, call, change)))
                         : tenants.onLoop(
                                 call, (service, tenant) -> put.apply(service, it -> it.changePolicy(tenant, change))))
                 .thenApply(Supplier::get);
+    }
+
+    /**
+     * A retry makes a tenant only if the control group confirms that none of that name has been deleted since its first attempt.
+     * Without the control group it can still change a policy.
+     */
+    private CompletableFuture<TenantInfo> putOrRepeat(IdentityService service, Call call, PolicyChange change) {
+        if (!MeantTenant.isRetry(call)) {
+            return service.putTenant(call.tenant(), change);
+        }
+        long millis = Math.min(CONTROL_WAIT_MILLIS, call.limit().millisLeft() / 2);
+        CompletableFuture<Void> refreshed = service.within(() -> millis).refreshTenants();
+        return refreshed.handle((_, _) -> true).thenCompose(_ -> {
+            TenantEntry holder = tenants.administration().cachedTenant(call.tenant());
+            tenants.meant().requireNoLaterDeletion(call, call.tenant());
+            if (holder == null) {
+                return refreshed.thenCompose(_ -> service.putTenant(call.tenant(), change));
+            }
+            // Only the next attempt can tell when it was deleted.
+            return service.changePolicy(holder, change)
+                    .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(
+                            Api.errorOf(thrown).status() == 404
+                                    ? HttpError.unavailable("the tenant " + call.tenant() + " has just been deleted")
+                                    : thrown));
+        });
     }
 
     /** A policy can be changed while the clocks disagree. */

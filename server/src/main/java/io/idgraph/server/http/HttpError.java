@@ -20,6 +20,7 @@ public final class HttpError extends RuntimeException {
     private final String code;
     private String allowedMethods = "";
     private int retrySeconds = 1;
+    private transient JsonFields details = _ -> {};
 
     public HttpError(int status, String code, String message) {
         super(shortened(message), null, false, false);
@@ -56,6 +57,12 @@ public final class HttpError extends RuntimeException {
         return new HttpError(503, UNAVAILABLE, message);
     }
 
+    /** Adds fields to its answer. */
+    public HttpError with(JsonFields fields) {
+        details = fields;
+        return this;
+    }
+
     public int status() {
         return status;
     }
@@ -74,6 +81,7 @@ public final class HttpError extends RuntimeException {
             // The Python SDKs of Segment and RudderStack read this name.
             json.writeStringField("code", code);
             json.writeStringField("message", getMessage());
+            details.write(json);
         };
     }
 
