@@ -59,6 +59,7 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     await nodes.markRestored(2);
     trial.resume();
     await Promise.all([nodes.up(), acceptLoss(nodes, nodes.all(), ["--gone", "node-0,node-1"])]);
+    await nodes.forgoArchive("whole");
     await trial.readLostPositions();
   });
   await trial.step("give up on a node, which then returns with the lost writes", async () => {
@@ -71,6 +72,7 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     await nodes.whilePaused(2, async () => {
       trial.resume();
       await Promise.all([nodes.up(4), acceptLoss(nodes, [0, 1], ["--gone", "node-1,node-2"])]);
+      await nodes.forgoArchive("whole");
       await sleep(3000);
     });
     await eventually("the old node to be refused", async () => {
@@ -89,6 +91,9 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     await Promise.all(nodes.all().map((node) => cp(nodes.data(node), backup(node), { recursive: true })));
     for (let restores = 0; restores < 2; restores++) {
       await nodes.up();
+      if (restores > 0) {
+        await nodes.forgoArchive("whole");
+      }
       await trial.readLostPositions();
       await trial.writeInVain(kept);
       await nodes.down();
@@ -97,6 +102,7 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     }
     trial.resume();
     await nodes.up();
+    await nodes.forgoArchive("whole");
     await trial.readLostPositions();
   });
   await trial.conclude(["lost IDs", "reads after a lost position"]);

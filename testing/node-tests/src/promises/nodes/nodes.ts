@@ -114,6 +114,19 @@ export class Nodes {
     }
   }
 
+  /** The step after a cold restore without an archive. Until then the cluster must refuse writes, and say why. */
+  async forgoArchive(tenant: string): Promise<void> {
+    const write = { method: "POST", body: [{ ts: Date.now(), identifiers: ["cookie:too-early"] }] };
+    await eventually("a refusal that names the next step", async () => {
+      const reply = await send(`${this.url(0)}/v1/tenants/${tenant}/events`, this.key, write);
+      if (reply.status === 200) {
+        throw new Error("a restored cluster took a write before backup off");
+      }
+      return reply.status === 503 && reply.text.includes("backup off");
+    });
+    await this.ask("/v1/backup", { method: "DELETE" });
+  }
+
   async down(): Promise<void> {
     await idgraph(["down", "--dir", this.directory]);
   }

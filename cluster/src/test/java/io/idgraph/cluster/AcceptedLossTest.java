@@ -202,6 +202,7 @@ class AcceptedLossTest extends LossFixture {
         Failure failure;
         do {
             failure = cluster.failureOf("n1", service -> service.putTenant("t", PolicyChange.NONE));
+            cluster.world.runFor(1);
         } while (failure == Failure.UNAVAILABLE && cluster.world.millis() < 200_000);
 
         assertThat(failure).isEqualTo(Failure.SET_ASIDE);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
@@ -12,18 +13,47 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /** A cluster with an archive, and a cold backup in which the tenant has only ada. */
 abstract class ColdRestoreFixture extends LossFixture {
+    /** Copies from then take writes before {@code backup set}, and so can still fork. */
+    static final Levels BEFORE_FINALIZE = new Levels(Levels.SECOND, Levels.SECOND);
+
     final RestoreFixture archive = new RestoreFixture(cluster);
     final TenantEntry original = archive.tenant("shop", 1);
     final List<Drive.Image> backup;
+    private final AtomicReference<Levels> release;
 
     ColdRestoreFixture() {
+        this(Levels.OF_THIS_RELEASE);
+    }
+
+    ColdRestoreFixture(Levels levels) {
+        this(new AtomicReference<>(levels));
+    }
+
+    private ColdRestoreFixture(AtomicReference<Levels> release) {
+        super(clusterOf(release::get));
+        this.release = release;
         cluster.write("n1", original, TestCluster.link(1, "login:ada"));
         archive.archive();
         cluster.world.runFor(10_000);
         backup = backUp();
+    }
+
+    static TestCluster clusterOf(Supplier<Levels> release) {
+        return new TestCluster(1, TestCluster.TINY, _ -> 4L << 30, 3, _ -> 1, _ -> release.get());
+    }
+
+    void upgradeAndFinalize() {
+        release.set(Levels.OF_THIS_RELEASE);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+        cluster.world.runFor(5_000);
+        cluster.call("n0", _ -> cluster.administration("n0").finalizeUpgrade());
+        cluster.world.runFor(5_000);
     }
 
     void archiveLink(String identifier) {
@@ -52,7 +82,7 @@ abstract class ColdRestoreFixture extends LossFixture {
         List<Drive.Image> without = backUp();
         archive.archive();
         meanwhile.run();
-        restore(without);
+        markAndStart(without);
         awaitCensus();
     }
 
@@ -72,6 +102,18 @@ abstract class ColdRestoreFixture extends LossFixture {
 
     boolean has(String name, String identifier) {
         return idOf(archive.find(name), identifier) != null;
+    }
+
+    void assertAdaIsNotServed() {
+        boolean isOpen = cluster.failureOf("n1", service -> service.describe(original)) == null;
+        assertThat(isOpen && has("shop", "login:ada"))
+                .as("the erased person is served")
+                .isFalse();
+    }
+
+    static void delete(RestoreFixture in, String name) {
+        in.cluster.call("n0", service -> service.deleteTenant(name));
+        in.cluster.world.runFor(10_000);
     }
 
     /** The names of the objects that the step adds. */

@@ -25,6 +25,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ForkedErasuresTest extends ColdRestoreFixture {
     private static final String PHONE = "phone:+14155552671";
 
+    ForkedErasuresTest() {
+        super(BEFORE_FINALIZE);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void oneTakesHerProfilesInBothHistories(int partitions) {
@@ -207,6 +211,7 @@ class ForkedErasuresTest extends ColdRestoreFixture {
         save(erase("e", 5, Flags.NONE));
         cluster.world.runFor(60_000);
         cluster.call("n0", service -> service.putTenant("shop", PolicyChange.NONE.withPurgeAfter(1)));
+        upgradeAndFinalize();
     }
 
     private void recoverFromArchive() {

@@ -15,6 +15,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ForkedExpiryTest extends ColdRestoreFixture {
     private static final long TWENTY_DAYS = Duration.ofDays(20).toMillis();
 
+    ForkedExpiryTest() {
+        super(BEFORE_FINALIZE);
+    }
+
     @ParameterizedTest
     @CsvSource({"400, true", "35, false"})
     void aRecoveredTenantExpiresByItsOwnPolicy(int archivedDays, boolean stays) {
@@ -30,7 +34,7 @@ class ForkedExpiryTest extends ColdRestoreFixture {
         archive.archive();
         expireCookiesAfter(archivedDays);
         cluster.world.runFor(10_000);
-        restore(copies);
+        markAndStart(copies);
         awaitCensus();
         cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(TWENTY_DAYS));
         cluster.world.runFor(90_000);

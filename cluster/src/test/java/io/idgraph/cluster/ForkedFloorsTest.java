@@ -17,6 +17,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ForkedFloorsTest extends ColdRestoreFixture {
     private static final Event SUPPRESSION = new Event(Op.ERASE, "s", 3, identifiers("login:ada"), Flags.SUPPRESS);
 
+    ForkedFloorsTest() {
+        super(BEFORE_FINALIZE);
+    }
+
     @Test
     void thoseOfTheForkInAnEarlierFolderDoNotPassForLaterOnes() {
         archiveTheForksFloors();

@@ -29,16 +29,6 @@ class FormerRemovalsTest extends ColdRestoreFixture {
     }
 
     @Test
-    void andIfTheTenantHasServedBesideThem() {
-        restoreFromBeforeArchive(this::archiveErasureOfAda);
-        archiveLink("login:since");
-        setArchive(ARCHIVE);
-        setArchive("/other");
-
-        assertThatRecoveryLacksAda();
-    }
-
-    @Test
     void thoseOfALaterDrillThereDoNot() {
         archiveLink("login:eve");
         restoreBackup();

@@ -12,18 +12,23 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** A simulated cluster, and the ways in which its disks are lost or go back. */
 abstract class LossFixture {
     static final String ARCHIVE = "/archive";
 
+    private static final long STATUS_MILLIS = 100;
+
     final TestCluster cluster;
+    private boolean hasOperator;
 
     LossFixture() {
         this(TestCluster.TINY);
@@ -76,6 +81,7 @@ abstract class LossFixture {
     void loseTwoDisksAndAccept() {
         loseDisksAndAccept(others("n0"));
         cluster.startStopped();
+        forgoArchiveIfAsked();
     }
 
     /** The control group goes with them, so the cluster is restored from the disks that are left. */
@@ -100,7 +106,36 @@ abstract class LossFixture {
         cluster.world.await(cluster.administration(survivor).acceptLoss(nodes), CALL_MILLIS);
     }
 
+    /** The test's operator then also runs {@code backup off}, as soon as the restored cluster asks for that. */
     void mark(String node, boolean keepsKeys) {
+        markOnly(node, keepsKeys);
+        if (!hasOperator) {
+            hasOperator = true;
+            watchForRestore();
+        }
+    }
+
+    private void watchForRestore() {
+        cluster.world.schedule(STATUS_MILLIS, () -> {
+            cluster.nodeMachines().stream()
+                    .filter(Machine::isRunning)
+                    .map(machine -> cluster.node(machine.name()))
+                    .filter(node -> node.problems().toString().contains("restore_needs_archive"))
+                    .findFirst()
+                    .ifPresent(node -> Futures.detach(forgoArchive(node)));
+            watchForRestore();
+        });
+    }
+
+    private static CompletableFuture<Void> forgoArchive(Node node) {
+        return node.backups()
+                .status(TimeLimit.NONE)
+                .thenCompose(status -> status.setting().hasArchive()
+                        ? CompletableFuture.completedFuture(null)
+                        : node.backups().turnOff(TimeLimit.NONE));
+    }
+
+    private void markOnly(String node, boolean keepsKeys) {
         Machine machine = cluster.world.machine(node);
         machine.kill();
         cluster.world.await(
@@ -120,10 +155,21 @@ abstract class LossFixture {
     }
 
     void restore(List<Drive.Image> backups) {
+        markAndStart(backups);
+        forgoArchiveIfAsked();
+    }
+
+    /** The step that follows a cold restore of a cluster without an archive. */
+    void forgoArchiveIfAsked() {
+        cluster.call("n0", _ -> forgoArchive(cluster.node("n0")));
+    }
+
+    /** Without that step. */
+    void markAndStart(List<Drive.Image> backups) {
         for (int i = 0; i < backups.size(); i++) {
             cluster.nodeMachines().get(i).kill();
             cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
-            mark(cluster.nodeMachines().get(i).name(), true);
+            markOnly(cluster.nodeMachines().get(i).name(), true);
         }
         cluster.startStopped();
     }

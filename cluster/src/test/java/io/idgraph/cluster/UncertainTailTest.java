@@ -242,5 +242,6 @@ class UncertainTailTest extends LossFixture {
         cluster.starve(survivor, _ -> false);
         loseDisksAndAccept(others(survivor));
         cluster.startStopped();
+        forgoArchiveIfAsked();
     }
 }

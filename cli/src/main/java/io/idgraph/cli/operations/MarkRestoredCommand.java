@@ -54,7 +54,8 @@ public final class MarkRestoredCommand implements Callable<Integer> {
         terminal.remark(
                 token == null
                         ? "The node will catch up with its cluster. If the whole cluster goes back, give --token."
-                        : "Mark the other nodes with the same token, and start them all. Name any that will not come with idgraph accept-loss --gone.");
+                        : "Mark the other nodes with the same token, and start them all. Name any that will not come with idgraph accept-loss --gone."
+                                + " If the copies name no archive, writes then wait for idgraph backup set or idgraph backup off.");
         if (token != null && !missing.isEmpty()) {
             terminal.remark(
                     "The copy lacks " + missing

@@ -196,6 +196,20 @@ public final class Registers {
                 .toList();
     }
 
+    /** Whether any folder has the log or the deletion of one of the tenants. */
+    public boolean hasHistoryOfAny(List<TenantEntry> tenants) {
+        return clustersWithAnyOf(Set.of(), tenants).stream()
+                        .anyMatch(cluster ->
+                                !Objects.requireNonNull(byCluster.get(cluster)).isLone())
+                || !OwnFolders.deletedAmong(this, 0, tenants).isEmpty();
+    }
+
+    /** Whether any cluster here came from the cold restore with this era. */
+    public boolean hasFolderSince(long coldEra) {
+        return byCluster.values().stream()
+                .anyMatch(register -> register.coldEras().contains(coldEra));
+    }
+
     /** A later cluster that has archived some log, but no register to say whose it is. */
     public Optional<Long> unregisteredAfter(long cluster) {
         return withLog.tailSet(cluster + 1).stream()

@@ -10,6 +10,7 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.backup.BackupMessages.CheckArchive;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -55,20 +56,17 @@ final class ArchiveSetup {
             BackupSetting old = context.catalog().setting();
             long keep =
                     keepMillis.orElse(old.hasArchive() && old.keepMillis() > 0 ? old.keepMillis() : USUAL_KEEP_MILLIS);
-            return inTime(url, clusterAt(context.archives().open(url), old, abandons), deadline)
-                    .thenCompose(cluster -> {
-                        var setting = new BackupSetting(url, keep, cluster);
-                        return change(old, setting, abandons, call, deadline).thenCompose(isSet -> {
-                            BackupSetting now =
-                                    isSet ? setting : context.catalog().setting();
-                            boolean isWanted = isSet
-                                    || (!now.equals(old)
-                                            && now.writes()
-                                            && now.url().equals(url)
-                                            && now.keepMillis() == keep);
-                            return isWanted ? completedFuture(now) : set(url, keepMillis, abandons, call, deadline);
-                        });
-                    });
+            Archive archive = context.archives().open(url);
+            var claimed = requireNoOtherHistory(archive, old).thenCompose(_ -> clusterAt(archive, old, abandons));
+            return inTime(url, claimed, deadline).thenCompose(cluster -> {
+                var setting = new BackupSetting(url, keep, cluster);
+                return change(old, setting, abandons, call, deadline).thenCompose(isSet -> {
+                    BackupSetting now = isSet ? setting : context.catalog().setting();
+                    boolean isWanted = isSet
+                            || (!now.equals(old) && now.writes() && now.url().equals(url) && now.keepMillis() == keep);
+                    return isWanted ? completedFuture(now) : set(url, keepMillis, abandons, call, deadline);
+                });
+            });
         });
     }
 
@@ -83,23 +81,49 @@ final class ArchiveSetup {
             BackupSetting old, BackupSetting next, boolean abandons, TimeLimit call, long deadline) {
         BackupCatalog catalog = context.catalog();
         return inTime(next.url(), needsCensus(old, next), deadline)
-                .thenCompose(needsCensus -> new Leaving(context, old, next)
-                        .with(
-                                abandons,
-                                setting -> needsCensus
-                                        ? catalog.replaceWithCensus(old, setting, call, deadline)
-                                        : catalog.replace(old, setting, call, deadline)));
+                .thenCompose(needsCensus -> new Leaving(context, old, next).with(abandons, setting -> {
+                    if (!setting.hasArchive()) {
+                        return catalog.turnOff(old, setting, call, deadline);
+                    }
+                    return needsCensus
+                            ? catalog.replaceWithCensus(old, setting, call, deadline)
+                            : catalog.replace(old, setting, call, deadline);
+                }));
+    }
+
+    /** The cluster has taken writes that such an archive lacks, and no recovery can join two histories exactly. */
+    private CompletableFuture<Void> requireNoOtherHistory(Archive archive, BackupSetting old) {
+        long era = context.catalog().wentOnAloneIn();
+        if (era == 0 || wasRead(old, archive.url())) {
+            return completedFuture(null);
+        }
+        List<TenantEntry> restored = context.catalog().tenants().stream()
+                .filter(tenant -> context.directory().censuses().verdictOn(tenant.id()) != null)
+                .toList();
+        return Registers.read(archive).thenAccept(registers -> {
+            if (registers.hasHistoryOfAny(restored) && !registers.hasFolderSince(era)) {
+                throw new ServiceException(
+                        Failure.CONFLICT,
+                        "the archive " + archive.url()
+                                + " has another history of this cluster's tenants, and the cluster"
+                                + " has gone on without it since its cold restore. Give it a new URL. To get that history"
+                                + " instead, restore the copies again, and set this archive first");
+            }
+        });
+    }
+
+    private static boolean wasRead(BackupSetting old, String url) {
+        return old.url().equals(url) && (old.wasWritten() || old.writes());
     }
 
     /** Whether the archive knows a cluster that has gone back, and is not the one that its census has read. */
     private CompletableFuture<Boolean> needsCensus(BackupSetting old, BackupSetting next) {
         BackupCatalog catalog = context.catalog();
         boolean isFirst = catalog.awaitsArchive();
-        boolean wasRead = old.url().equals(next.url()) && (old.wasWritten() || old.writes());
         boolean hadArchive = catalog.ownClusters().stream().anyMatch(cluster -> cluster != old.cluster());
         if (!next.writes()
-                || wasRead
-                || (hadArchive && !isFirst)
+                || wasRead(old, next.url())
+                || ((hadArchive || catalog.wentOnAloneIn() != 0) && !isFirst)
                 || context.directory().lossSeconds() == 0) {
             return completedFuture(false);
         }

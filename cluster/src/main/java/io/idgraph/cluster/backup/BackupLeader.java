@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.archive.Archives.Destination;
+import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -165,6 +166,9 @@ final class BackupLeader {
 
     /** A whole tenant survives with any one replica. A spread one needs its shards to agree, or an archive. */
     private List<Problem> lackOfBackup() {
+        if (context.catalog().awaitsSetting()) {
+            return List.of(new Problem("restore_needs_archive", BackupCatalog.AWAITS_SETTING));
+        }
         BackupSetting setting = context.catalog().setting();
         String why;
         if (setting.writes()) {

@@ -27,6 +27,7 @@ import io.idgraph.cluster.restore.Restores;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
@@ -52,6 +53,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves clients from any node by calling the shards that hold their tenant. */
@@ -180,12 +182,12 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
-            return policies.apply(limit).put(name, change, deadline());
+            return unlessHeld(() -> policies.apply(limit).put(name, change, deadline()));
         }
 
         @Override
         public CompletableFuture<TenantInfo> changePolicy(TenantEntry tenant, PolicyChange change) {
-            return policies.apply(limit).change(tenant, change, deadline());
+            return unlessHeld(() -> policies.apply(limit).change(tenant, change, deadline()));
         }
 
         @Override
@@ -220,11 +222,17 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
-            return smallWrites.send(tenant, spelling, batch, deadline());
+            return unlessHeld(() -> smallWrites.send(tenant, spelling, batch, deadline()));
         }
 
         @Override
         public void writeTogether(ShardWrite write, long answerMillis) {
+            if (directory.backups().awaitsSetting()) {
+                for (int part = 0; part < write.parts(); part++) {
+                    write.endWith(part, held());
+                }
+                return;
+            }
             beat.countWrites(write.parts());
             long patience = Math.clamp(answerMillis / 2, 0, PATIENCE_MILLIS_MAX);
             events.send(write, new WriteCall.Terms(patience, true, false), deadline());
@@ -378,6 +386,14 @@ public final class Gateway {
             return read.exceptionallyCompose(_ -> directory.deletions().covers(tenant.id(), tenant.seed())
                     ? tenant(tenant.name()).thenCompose(_ -> read)
                     : read);
+        }
+
+        private <T> CompletableFuture<T> unlessHeld(Supplier<CompletableFuture<T>> write) {
+            return directory.backups().awaitsSetting() ? held() : write.get();
+        }
+
+        private static <T> CompletableFuture<T> held() {
+            return ServiceException.failed(Failure.UNAVAILABLE, BackupCatalog.AWAITS_SETTING);
         }
 
         private long deadline() {

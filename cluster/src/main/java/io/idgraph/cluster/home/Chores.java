@@ -86,7 +86,8 @@ final class Chores {
         repairer.look(home);
         giantThreshold.look(home);
         hotspotRefiller.look(home);
-        if (isCaughtUp) {
+        // An archive that has yet to be set may have a later policy.
+        if (isCaughtUp && !context.directory().backups().awaitsSetting()) {
             sweeper.look(home);
         }
         relocator.look(home);

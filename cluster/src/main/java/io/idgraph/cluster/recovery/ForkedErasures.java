@@ -31,6 +31,9 @@ import java.util.stream.Stream;
  * What a home has erased, suppressed and unsuppressed since it parted from the archived history. Those events run again at
  * the end of that history, as if they had been sent after the recovery. The floors that they left at the home follow, for
  * the members that a profile had only there.
+ *
+ * <p>Frozen, since no way of joining two histories is exact. A restored cluster now takes no writes until it knows its
+ * archive, so this is left for copies from before level 3, and for an operator's word that was wrong.
  */
 final class ForkedErasures {
     private final Keys keys;

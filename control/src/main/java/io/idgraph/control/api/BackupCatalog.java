@@ -7,6 +7,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** What backups read from this node's copy of the catalog, and what they change in it. */
 public interface BackupCatalog {
+    /** What clients and operators are told while the cluster {@link #awaitsSetting}. */
+    String AWAITS_SETTING = "the cluster takes no writes, since it was restored from copies that name no archive."
+            + " Run idgraph backup set URL with the archive that it has had since, or idgraph backup off if it had none";
+
     BackupSetting setting();
 
     /** The IDs under which the archive has this cluster's own history: the present one, and the one before a restore. */
@@ -17,6 +21,15 @@ public interface BackupCatalog {
 
     /** Whether the cluster has written to no archive since its disks went back.  */
     boolean awaitsArchive();
+
+    /** Whether clients' writes are refused until {@code backup set} or {@code backup off}, since they would fork a history. */
+    boolean awaitsSetting();
+
+    /** The era of the last cold restore that went on without the archive of its tenants, or 0. */
+    long wentOnAloneIn();
+
+    /** As {@link #replace}, for {@code backup off}. */
+    CompletableFuture<Boolean> turnOff(BackupSetting before, BackupSetting setting, TimeLimit call, long deadline);
 
     /** As {@link #replace}, but every tenant and key then waits for a census to compare it with the new archive. */
     CompletableFuture<Boolean> replaceWithCensus(

@@ -405,6 +405,8 @@ public final class Catalog {
             case Change.BackupSet(var before, var setting) -> new LossChanges(this).setArchive(before, setting, false);
             case Change.BackupSetWithCensus(var before, var setting) ->
                 new LossChanges(this).setArchive(before, setting, true);
+            case Change.BackupTurnedOff(var before, var setting) ->
+                new LossChanges(this).turnArchiveOff(before, setting);
             case Change.KeyCreated(var key) -> keys.add(key);
             case Change.TenantKeyCreated(int id, var key) -> new TenantChanges(this).addKey(id, key);
             case Change.OldKeyCreated(var key) -> keys.add(key, ApiKeys.OLD_TOTAL_MAX);

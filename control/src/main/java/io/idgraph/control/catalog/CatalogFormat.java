@@ -21,6 +21,7 @@ final class CatalogFormat {
     private static final int AWAITS_ARCHIVE = 16;
 
     private static final int HAS_RESTORE_ERAS = 32;
+    private static final int HAS_HISTORY_HOLDS = 64;
     private static final int HAS_SETTING_DATES = 128;
 
     /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
@@ -59,6 +60,9 @@ final class CatalogFormat {
             }
             if ((flags & HAS_RESTORE_ERAS) != 0) {
                 catalog.losses().eras().restore(in);
+            }
+            if ((flags & HAS_HISTORY_HOLDS) != 0) {
+                catalog.losses().holds().restore(in);
             }
             catalog.lossSeconds = in.smallVarint();
             catalog.nextTenantId = in.smallVarint();
@@ -101,6 +105,7 @@ final class CatalogFormat {
         int flags = HAS_FORMER_TENANTS
                 | (catalog.losses().awaitsArchive ? AWAITS_ARCHIVE : 0)
                 | (catalog.losses().eras().isEmpty() ? 0 : HAS_RESTORE_ERAS)
+                | (catalog.losses().holds().isEmpty() ? 0 : HAS_HISTORY_HOLDS)
                 | (catalog.settingDates().isEmpty() ? 0 : HAS_SETTING_DATES);
         if (catalog.losses().versionAtLoss == 0) {
             out.u8(flags);
@@ -112,6 +117,9 @@ final class CatalogFormat {
         }
         if (!catalog.losses().eras().isEmpty()) {
             catalog.losses().eras().writeTo(out);
+        }
+        if (!catalog.losses().holds().isEmpty()) {
+            catalog.losses().holds().writeTo(out);
         }
         out.varint(catalog.lossSeconds).varint(catalog.nextTenantId).varint(catalog.nextShardId);
         catalog.replaced().writeTo(out);

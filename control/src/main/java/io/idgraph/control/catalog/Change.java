@@ -149,6 +149,9 @@ public sealed interface Change {
     /** The same, and a cluster that has written to no archive since its restore then takes a census. Since level 2. */
     record BackupSetWithCensus(BackupSetting before, BackupSetting setting) implements Change {}
 
+    /** The operator's {@code backup off}, which other changes to a setting without an archive are not. Since level 3. */
+    record BackupTurnedOff(BackupSetting before, BackupSetting setting) implements Change {}
+
     /** A restore or recovery is about to take tenants there. Since level 2. */
     record EraClaimed(long era) implements Change {}
 
@@ -227,6 +230,7 @@ public sealed interface Change {
             case 68 -> new RollbackFound(Rollback.read(in));
             case 66 -> new EraClaimed(in.varint());
             case 61 -> new BackupSetWithCensus(BackupSetting.read(in), BackupSetting.read(in));
+            case 62 -> new BackupTurnedOff(BackupSetting.read(in), BackupSetting.read(in));
             case 85 -> new Dated(Math.toIntExact(in.zigzag()), in.zigzag(), read(in));
             case 70 -> new Marked(in.i64());
             case 71 -> new LevelRaised(in.smallVarint());
@@ -319,6 +323,8 @@ public sealed interface Change {
             case EraClaimed(long era) -> out.u8(66).varint(era);
             case BackupSetWithCensus(var before, var setting) ->
                 out.u8(61).add(before::writeTo).add(setting::writeTo);
+            case BackupTurnedOff(var before, var setting) ->
+                out.u8(62).add(before::writeTo).add(setting::writeTo);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

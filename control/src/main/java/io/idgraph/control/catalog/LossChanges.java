@@ -52,6 +52,13 @@ record LossChanges(Catalog catalog) {
         }
     }
 
+    void turnArchiveOff(BackupSetting before, BackupSetting setting) {
+        if (catalog.backup.equals(before)) {
+            catalog.backup = setting;
+            catalog.losses().forgoArchive();
+        }
+    }
+
     void endCensus(CensusResult result) {
         if (catalog.losses().endCensus(result)) {
             result.givenUp().forEach(new StandInChanges(catalog)::giveUp);

@@ -2,6 +2,7 @@ package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
@@ -26,6 +27,7 @@ public final class LossRecords {
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
     private final Set<Integer> listedAsLost = new TreeSet<>();
     private final RestoreEras eras = new RestoreEras();
+    private final HistoryHolds holds = new HistoryHolds();
     private volatile @Nullable OpenCensus open;
     private int lastEnded;
 
@@ -41,7 +43,7 @@ public final class LossRecords {
     /** The version from which the catalog leapt at its last loss. It is 0 once a census of all has ended. */
     long versionAtLoss;
 
-    /** From a restore until the cluster next writes to an archive. The first level does not keep it. */
+    /** From a restore until the cluster next writes to an archive, or forgoes one. The first level does not keep it. */
     boolean awaitsArchive;
 
     public boolean awaitsArchive() {
@@ -50,6 +52,10 @@ public final class LossRecords {
 
     public RestoreEras eras() {
         return eras;
+    }
+
+    public HistoryHolds holds() {
+        return holds;
     }
 
     public long versionAtLoss() {
@@ -114,13 +120,29 @@ public final class LossRecords {
         // While revocations are still awaited nothing has served, so this restore forgets none.
         keysSuspended |= !restore.keepsKeys() && !before.writes() && !awaitsRevocations;
         awaitsRevocations |= !restore.keepsKeys();
+        holds.setAwaitsBackupSetting(Feature.HISTORY_HOLDS.isOnAt(level) && !before.writes() && !before.wasWritten());
         extendCensus(true, restore.shards());
     }
 
     void beginArchiving(boolean needsCensus) {
         if (needsCensus) {
             extendCensus(true, List.of());
+            holds.setAwaitsBackupSetting(false);
+        } else if (holds.awaitsBackupSetting()) {
+            goOnAlone();
         }
+        awaitsArchive = false;
+    }
+
+    /** Does nothing unless the tenants still wait to be compared with an archive. */
+    void forgoArchive() {
+        if (holds.awaitsBackupSetting() || holdsAllTenants()) {
+            goOnAlone();
+        }
+    }
+
+    private void goOnAlone() {
+        holds.goOnAloneIn(eras.cold().isEmpty() ? 0 : eras.cold().getLast());
         awaitsArchive = false;
     }
 

@@ -2,6 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.TenantEntry;
@@ -51,6 +52,25 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
     public CompletableFuture<Boolean> replaceWithCensus(
             BackupSetting before, BackupSetting setting, TimeLimit call, long deadline) {
         return commit(setting, call, deadline, new Change.BackupSetWithCensus(before, setting));
+    }
+
+    @Override
+    public boolean awaitsSetting() {
+        return copy.catalog().losses().holds().awaitsBackupSetting();
+    }
+
+    @Override
+    public long wentOnAloneIn() {
+        return copy.catalog().losses().holds().wentOnAloneIn();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> turnOff(
+            BackupSetting before, BackupSetting setting, TimeLimit call, long deadline) {
+        return Feature.HISTORY_HOLDS.isOnAt(copy.catalog().level())
+                ? commit(setting, call, deadline, new Change.BackupTurnedOff(before, setting))
+                        .thenApply(isOff -> isOff && !awaitsSetting())
+                : replace(before, setting, call, deadline);
     }
 
     @Override

@@ -445,6 +445,9 @@ final class Drill {
         if (areSuspended == (keepsKeys || estate.hasArchive())) {
             throw new AssertionError("a promise was broken: keys are " + (areSuspended ? "" : "not ") + "suspended");
         }
+        if (!estate.hasArchive()) {
+            operator.forgoArchive(estate.names().getFirst());
+        }
         estate.takeStock(maySetAside);
         if (estate.hasArchive()) {
             operator.setArchive(estate.names());

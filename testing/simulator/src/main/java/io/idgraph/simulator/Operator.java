@@ -11,6 +11,7 @@ import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
@@ -97,6 +98,23 @@ final class Operator {
                                     .toList();
                             require(saved.containsAll(wanted), progress.toString());
                         }));
+    }
+
+    /** For a cluster that was restored from copies which name no archive. It must have refused writes until now. */
+    void forgoArchive(String tenant) {
+        patience.eventually(() -> {
+            ServiceException refusal =
+                    attempt("a put", node -> node.service().putTenant(tenant, PolicyChange.NONE), _ -> {
+                        throw new AssertionError(
+                                "a promise was broken: a restored cluster took a write before backup off");
+                    });
+            return refusal != null
+                            && refusal.getMessage().contains("backup off")
+                            && cluster.listsProblem("restore_needs_archive")
+                    ? null
+                    : "nothing names the next step: " + refusal + ", " + problems();
+        });
+        insist("backup off", node -> node.backups().turnOff(TimeLimit.NONE));
     }
 
     /** Accepts losses until no shard or restore waits, and gives the census that follows. */

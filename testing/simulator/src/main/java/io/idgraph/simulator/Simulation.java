@@ -80,7 +80,8 @@ public final class Simulation {
         Scenario scenario = Scenario.draw(world, seed);
         observer.trace(scenario::toString);
         var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes(), Cluster.loopsMaxOf(seed));
-        var nemesis = new Nemesis(world, observer, cluster, scenario.network(), publications::see);
+        var nemesis =
+                new Nemesis(world, observer, cluster, scenario.network(), scenario.hasArchive(), publications::see);
         world.network().noticeLosses(scenario.lossNoticeMillisMax());
         List<Tenant> tenants = new ArrayList<>();
         List<Client> clients = new ArrayList<>();

@@ -111,6 +111,7 @@ class UpAndDownTest {
         assertThat(acceptLoss().exitCode()).isEqualTo(Exit.FAILED);
         assertThat(acceptLoss("--yes").err()).contains("named with --gone");
         assertThat(acceptLoss("--yes", "--gone=node-2").succeeded().out()).contains("reopens");
+        run("backup", "off").succeeded();
 
         assertThat(tenant.resolve("cookie:a").orElseThrow().size()).isEqualTo(2);
         tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
@@ -132,7 +133,9 @@ class UpAndDownTest {
             PathUtils.copyDirectory(directory.resolve("source-" + node), cluster.nodeDir(node));
         }
 
-        assertThat(up().succeeded().err()).contains("go on as a new cluster", "keys resume");
+        assertThat(up().succeeded().err()).contains("go on as a new cluster", "keys resume", "backup off");
+        awaitStatus("or idgraph backup off if it had none");
+        run("backup", "off").succeeded();
         tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
         assertThat(tenant.info().position()).isGreaterThan(1L << 40);
 
@@ -182,6 +185,7 @@ class UpAndDownTest {
                     .succeeded();
         }
         up().succeeded();
+        run("backup", "off").succeeded();
         tenant.send(List.of(Event.link(3, "login:a", "cookie:c")));
         assertThat(tenant.info().position()).isGreaterThan(1L << 40);
     }

@@ -5,12 +5,15 @@ import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ final class Losses {
     private static final long NOTICE_MILLIS = 3_000;
 
     private static final long OPERATOR_MILLIS = 10_000;
+    private static final long STATUS_MILLIS = 1_000;
     private static final long MOVE_WAIT_MILLIS = 4_000;
     private static final long STAGE_MILLIS = 4_000;
 
@@ -31,13 +35,16 @@ final class Losses {
     private final World world;
     private final Observer observer;
     private final Cluster cluster;
+    private final boolean hasArchive;
     private @Nullable SimulatedNode victim;
     private long busyUntilMillis;
     private long firstDestroyedAtMillis = Long.MAX_VALUE;
     private boolean hasStruck;
     private boolean mayNeedOperator;
+    private boolean hasCopied;
 
-    Losses(Outages outages, Ambushes ambushes) {
+    Losses(Outages outages, Ambushes ambushes, boolean hasArchive) {
+        this.hasArchive = hasArchive;
         this.ambushes = ambushes;
         this.outages = outages;
         this.world = outages.world();
@@ -175,6 +182,26 @@ final class Losses {
             node.markRestored(new RestoreMark("moved", true, 0));
         }
         later(0, () -> {});
+        if (!hasCopied) {
+            hasCopied = true;
+            nameArchiveWhenAsked();
+        }
+    }
+
+    private void nameArchiveWhenAsked() {
+        world.schedule(STATUS_MILLIS, () -> {
+            if (cluster.listsProblem("restore_needs_archive")) {
+                SimulatedNode via = world.pick(cluster.members());
+                Futures.detach(
+                        hasArchive
+                                ? via.call(
+                                        "backup set",
+                                        node -> node.backups()
+                                                .set(Cluster.ARCHIVE, OptionalLong.empty(), TimeLimit.NONE))
+                                : via.call("backup off", node -> node.backups().turnOff(TimeLimit.NONE)));
+            }
+            nameArchiveWhenAsked();
+        });
     }
 
     /**

@@ -32,13 +32,14 @@ public final class Nemesis {
             Observer observer,
             Cluster cluster,
             NetworkConditions usualNetwork,
+            boolean hasArchive,
             Consumer<SentCall> onCall) {
         this.world = world;
         this.observer = observer;
         this.cluster = cluster;
         this.outages = new Outages(world, observer, cluster, usualNetwork);
         this.ambushes = new Ambushes(outages, onCall);
-        this.losses = new Losses(outages, ambushes);
+        this.losses = new Losses(outages, ambushes, hasArchive);
         world.network().setConditions(usualNetwork);
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.simulator.run;
 
+import io.idgraph.cluster.Node;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.control.Control;
 import io.idgraph.platform.LoopIds;
@@ -196,6 +197,12 @@ public final class Cluster {
     /** Why some group is short of a settled leader and three answering voters, or null if none is. */
     public @Nullable String ailment() {
         return ailment(false);
+    }
+
+    public boolean listsProblem(String kind) {
+        return nodes().stream()
+                .flatMap(node -> node.peekAll(Node::problems).flatMap(List::stream))
+                .anyMatch(problem -> problem.kind().equals(kind));
     }
 
     public boolean hasEveryLeader() {
