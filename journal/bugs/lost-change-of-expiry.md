@@ -12,3 +12,5 @@
   that archiving the walk's first and last key would tell them apart, except for profiles that moved meanwhile. That was not tried.
 - **Cost:** a few bytes in each page of removals, and one small object for each change of expiry.
 - **Tests:** `LaterRemovalsTest.whatExpiredBelowAWithdrawnHorizonInALostLogStaysAway`. `aSweepThatWasCalledOffInALostLogIsNotFinished` is expected to fail.
+
+Settled: in the sixth edition [a restore finishes no sweep that was called off](../restored-expiry.md).

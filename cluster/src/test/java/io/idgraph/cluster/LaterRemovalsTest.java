@@ -4,13 +4,18 @@ import static io.idgraph.cluster.RestoreFixture.URL;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.control.api.Feature;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.Machine;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -19,23 +24,36 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored tenant lacks what its source removed later, and differs from it in nothing else. */
+@ParameterizedClass
+@ValueSource(ints = {Levels.SECOND, Levels.THIRD})
 class LaterRemovalsTest {
     private static final int PEOPLE = 6_000;
     private static final long ARCHIVING_MILLIS = 15_000;
     private static final long OPENING_MILLIS = 250;
 
-    private final RestoreFixture fixture = new RestoreFixture(new TestCluster(NodeSettings.defaults()));
-    private final TestCluster cluster = fixture.cluster;
-    private final long now = cluster.world.machine("n0").wallMillis();
+    private final AtomicReference<Levels> release = new AtomicReference<>();
+    private final boolean recordsSweeps;
+    private final RestoreFixture fixture;
+    private final TestCluster cluster;
+    private final long now;
+
+    LaterRemovalsTest(int level) {
+        release.set(new Levels(Levels.SECOND, level));
+        recordsSweeps = Feature.SIXTH_EDITION.isOnAt(level);
+        cluster = new TestCluster(1, NodeSettings.defaults(), _ -> 4L << 30, 3, _ -> 1, _ -> release.get());
+        fixture = new RestoreFixture(cluster);
+        now = cluster.world.machine("n0").wallMillis();
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 300", "3, 300", "1,"})
@@ -151,8 +169,8 @@ class LaterRemovalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a page of removals has only the policy of its time", withExceptions = AssertionError.class)
     void soDoesWhatExpiredWhileTheArchiveWasOutOfReach() {
+        assumeTrue(recordsSweeps);
         TenantEntry shop = shopWithOldCookies(1, PEOPLE);
         callOffSweep(shop, 300);
         List<String> older = fixture.store().names();
@@ -236,8 +254,8 @@ class LaterRemovalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the log says whom a sweep took", withExceptions = AssertionError.class)
     void aSweepThatWasCalledOffInALostLogIsNotFinished() {
+        assumeTrue(recordsSweeps);
         TenantEntry shop = shopWithOldCookies(1, PEOPLE);
         List<String> older = fixture.store().names();
         callOffSweep(shop, 300);
@@ -245,7 +263,88 @@ class LaterRemovalsTest {
 
         TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.ALL));
 
-        assertThat(identifiersOf(target, copy)).hasSameSizeAs(identifiersOf(fixture, shop));
+        // Only the lost log said whom the sweep took, and the last policy keeps them.
+        assertThat(identifiersOf(target, copy)).hasSize(2 * PEOPLE);
+        target.cluster.write("n0", copy, oldVisit(PEOPLE));
+        assertThat(identifiersOf(target, copy)).doesNotContain("cookie:old" + PEOPLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void norIsOneWhoseLogEndsHalfwayThoughWhatThatShowsStaysAway(int partitions) {
+        assumeTrue(recordsSweeps);
+        TenantEntry shop = shopWithOldCookies(partitions, 4 * PEOPLE);
+        cluster.world.runFor(ARCHIVING_MILLIS);
+        cluster.write("n0", shop, link(now, "login:0"));
+        long before = fixture.describe(shop).position();
+        awaitLogObject();
+        cluster.world.runFor(4_700);
+        expireCookiesAfter(3);
+        awaitLogObject();
+        List<String> older = fixture.store().names();
+        expireCookiesAfter(300);
+        cluster.world.runFor(ARCHIVING_MILLIS);
+        Set<String> kept = identifiersOf(fixture, shop);
+        RestoreFixture target = elsewhereWithoutLogSince(older);
+
+        TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.shopAt(before)));
+
+        assertThat(kept).hasSizeGreaterThan(4 * PEOPLE);
+        Set<String> restored = identifiersOf(target, copy);
+        assertThat(restored.size()).isBetween(kept.size(), 8 * PEOPLE - 1);
+        assertThat(kept).allMatch(restored::contains);
+    }
+
+    /** The only page of removals has the newer form, and no finished sweep. */
+    @Test
+    void whatExpiredBeforeAnUpgradeStaysAwayWithoutItsLog() {
+        TenantEntry shop = shopWithOldCookies(1, PEOPLE);
+        cluster.world.runFor(ARCHIVING_MILLIS);
+        List<String> older = fixture.store().names();
+        fixture.store().setUnreachable(true);
+        expireCookiesAfter(3);
+        cluster.world.runFor(ARCHIVING_MILLIS);
+        expireCookiesAfter(null);
+        release.set(Levels.OF_THIS_RELEASE);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+        cluster.world.runFor(5_000);
+        cluster.call("n0", _ -> cluster.administration("n0").finalizeUpgrade());
+        cluster.world.runFor(ARCHIVING_MILLIS);
+        fixture.store().refuse(name -> name.contains("/tenants/"));
+        fixture.store().setUnreachable(false);
+        cluster.world.runFor(4 * ARCHIVING_MILLIS);
+        RestoreFixture target = elsewhereWithoutLogSince(older);
+
+        TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.ALL));
+
+        assertThat(identifiersOf(target, copy)).hasSize(PEOPLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aLinkFromAVeryFastClockBringsNobodyBackInACopy(int partitions) {
+        assumeTrue(recordsSweeps);
+        TenantEntry shop = shopWithOldCookies(partitions, 1);
+        long before = fixture.describe(shop).position();
+        long fast = now + TimeUnit.DAYS.toMillis(60);
+        Event visit = link(fast, "login:0", "cookie:new");
+        cluster.write("n0", shop, new Event(Op.LINK, null, 0, visit.identifiers(), Flags.NONE, fast));
+        cluster.write("n0", shop, operator(Op.ERASE, "request", now, "login:0"));
+        cluster.world.runFor(ARCHIVING_MILLIS);
+        RestoreFixture target = fixture.elsewhere();
+        TenantEntry copy = target.restore(ArchiveScenes.shopAt(before));
+
+        target.cluster.write("n0", copy, visit);
+
+        assertThat(identifiersOf(target, copy)).isEmpty();
+    }
+
+    private void awaitLogObject() {
+        for (int objects = ArchiveScenes.objects(fixture, "/log/").size();
+                ArchiveScenes.objects(fixture, "/log/").size() == objects; ) {
+            cluster.world.runFor(5);
+        }
     }
 
     private RestoreFixture elsewhereWithoutLogSince(List<String> older) {

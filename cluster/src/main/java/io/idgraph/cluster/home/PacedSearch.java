@@ -34,6 +34,7 @@ final class PacedSearch {
     private final Consumer<HomeReplica> atEnd;
     private final Deque<Write> unsaved = new ArrayDeque<>();
     private @Nullable EventBatch found;
+    private @Nullable Function<HomeReplica, EventBatch> closing;
     private boolean hasBegun;
     private boolean inStep;
     private boolean isClosed;
@@ -53,6 +54,11 @@ final class PacedSearch {
         this.isDone = isDone;
         this.isBehind = isBehind;
         this.atEnd = atEnd;
+    }
+
+    /** These entries are appended once all the others have been saved. */
+    void endWith(Function<HomeReplica, EventBatch> entries) {
+        closing = entries;
     }
 
     /** Begins, or takes up a step that has failed. The first step waits for no other tenant, since it may raise horizons. */
@@ -80,11 +86,15 @@ final class PacedSearch {
     }
 
     private void goOn(HomeReplica home) {
-        if (isDone.getAsBoolean()) {
+        if (!isDone.getAsBoolean()) {
+            resume();
+        } else if (closing != null) {
+            found = closing.apply(home);
+            closing = null;
+            resume();
+        } else {
             pace.noteFinished();
             atEnd.accept(home);
-        } else {
-            resume();
         }
     }
 

@@ -3,7 +3,9 @@ package io.idgraph.cluster.home;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.state.Horizons;
 import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
 import java.util.Map;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a tenant for identifiers that are due while its writes go on, and appends the entries that expire them.
- * Nothing here is replicated: a new leader sweeps at once, from a random key, so that short terms cover all keys too.
+ * Only its end is replicated: a new leader sweeps at once, from a random key, so that short terms cover all keys too.
  */
 final class Sweeper {
     /** A sweep can miss an identifier whose profile moves, so a day has several. */
@@ -126,12 +128,15 @@ final class Sweeper {
             return; // A horizon never falls, so no minority of clocks may set one.
         }
         long firstKey = context.loop().random().nextLong(Keys.END);
-        var search = new SweepSearch(policy, SweepSearch.horizonsAt(policy, present.getAsLong()), firstKey);
+        Horizons horizons = SweepSearch.horizonsAt(policy, present.getAsLong());
+        var search = new SweepSearch(policy, horizons, firstKey);
         // It is to be over before the tenant has taken in enough for the next.
         long createdBefore = everCreated(home);
         long growth = Math.max(GROWTH_MIN, home.rules().counts().identifiers() / GROWTH_DIVISOR);
         Predicate<HomeReplica> isBehind = now -> everCreated(now) - createdBefore > search.progress() * growth;
         sweep = new PacedSearch(tenant, sequencer, pace, search::nextStep, search::isDone, isBehind, _ -> ended());
+        sweep.endWith(
+                now -> SweepSearch.ending(now.rules().edition().isAtLeast(Edition.SIXTH) ? horizons : Horizons.NONE));
         nextAtCreated = createdBefore + growth;
         nextAtMillis = context.loop().millis() + INTERVAL_MILLIS;
     }

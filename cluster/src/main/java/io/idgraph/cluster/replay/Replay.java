@@ -23,6 +23,8 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.state.SweepHistory;
+import io.idgraph.graph.sweep.SweepSearch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
@@ -108,12 +110,26 @@ public record Replay(Loop loop, GroupCalls groups) {
 
     private CompletableFuture<Void> removeBeyond(
             Horizons swept, TenantEntry standIn, LaterBars later, LaterExpiry expiry) {
-        return bar(standIn, later, expiry, swept.isEmpty()).thenCompose(highest -> {
-            Horizons wanted = swept.raisedTo(expiry.toSweep(highest));
+        return bar(standIn, later, expiry, swept.isEmpty()).thenCompose(_ -> {
+            Horizons wanted = swept.raisedTo(expiry.toSweep());
             return wanted.equals(swept)
-                    ? CompletableFuture.completedFuture(null)
+                    ? endSweep(standIn, swept, expiry.toRaise())
                     : sweep(standIn, wanted, StandIns.NO_TENANT)
                             .thenCompose(_ -> removeBeyond(wanted, standIn, later, expiry));
+        });
+    }
+
+    /** A later restore must know of this sweep too, whatever the policy is by then. */
+    private CompletableFuture<Void> endSweep(TenantEntry standIn, Horizons swept, Horizons horizons) {
+        if (swept.isEmpty() && horizons.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return barsOf(standIn, 0, Keys.END).thenCompose(own -> {
+            Horizons finished = own.bars().sweeps().map(SweepHistory::finished).orElse(swept);
+            return append(standIn, SweepSearch.ending(swept.above(finished)))
+                    .thenCompose(_ -> append(
+                            standIn,
+                            SweepSearch.raising(horizons.above(own.bars().horizons()))));
         });
     }
 
@@ -121,13 +137,13 @@ public record Replay(Loop loop, GroupCalls groups) {
     private CompletableFuture<LaterExpiry> followExpiry(TenantEntry standIn, LaterBars later, Policy policy) {
         var log = new LaterLog(loop, later.log(), later.after());
         return barsOf(standIn, 0, Keys.END).thenCompose(own -> {
-            var expiry = new LaterExpiry(own.bars().horizons(), policy, later);
+            var expiry = new LaterExpiry(own.bars(), policy, later);
             return log.forEach(entries -> {
                         expiry.follow(entries);
                         return CompletableFuture.completedFuture(null);
                     })
-                    .thenCompose(_ -> expiry.isAnyWithdrawn()
-                            ? log.forEach(entries -> append(standIn, expiry.withdrawnAmong(entries)))
+                    .thenCompose(_ -> expiry.hasAnyToRepeat()
+                            ? log.forEach(entries -> append(standIn, expiry.toRepeatAmong(entries)))
                             : CompletableFuture.completedFuture(null))
                     .thenApply(_ -> expiry);
         });
@@ -151,27 +167,21 @@ public record Replay(Loop loop, GroupCalls groups) {
         });
     }
 
-    /** Gives the highest horizons among the removals. */
-    private CompletableFuture<Horizons> bar(
-            TenantEntry standIn, LaterBars later, LaterExpiry expiry, boolean isFirstTime) {
-        Horizons[] highest = {Horizons.NONE};
+    private CompletableFuture<Void> bar(TenantEntry standIn, LaterBars later, LaterExpiry expiry, boolean isFirstTime) {
         return Sweep.over(
-                        later.sources(),
-                        1,
-                        source -> (isFirstTime ? runEventsOf(source, standIn) : CompletableFuture.completedFuture(null))
-                                .thenCompose(_ -> source.forEach(later.after(), bars -> {
-                                    highest[0] = highest[0].raisedTo(bars.horizons());
-                                    expiry.follow(bars);
-                                    return bars.floors().isEmpty()
-                                            ? CompletableFuture.completedFuture(null)
-                                            : call(
-                                                    standIn,
-                                                    Method.BAR_STAND_IN,
-                                                    (home, ref) -> new BarStandIn(
-                                                                    home, ref, later.keptThroughFor(source), bars)
-                                                            .encode());
-                                })))
-                .thenApply(_ -> highest[0]);
+                later.sources(),
+                1,
+                source -> (isFirstTime ? runEventsOf(source, standIn) : CompletableFuture.completedFuture(null))
+                        .thenCompose(_ -> source.forEach(later.after(), bars -> {
+                            expiry.follow(bars);
+                            return bars.floors().isEmpty()
+                                    ? CompletableFuture.completedFuture(null)
+                                    : call(
+                                            standIn,
+                                            Method.BAR_STAND_IN,
+                                            (home, ref) -> new BarStandIn(home, ref, later.keptThroughFor(source), bars)
+                                                    .encode());
+                        })));
     }
 
     private CompletableFuture<Void> runEventsOf(LaterBars.Source source, TenantEntry standIn) {

@@ -10,8 +10,10 @@ import java.util.Map;
 /**
  * A later state of a tenant that goes back. No log need lead there. What it still has below a horizon that its policy has
  * withdrawn never expired.
+ *
+ * @param policyAt since when the policy has had its days, or 0 if that is unknown
  */
-public record Witness(int tenant, Horizons horizons, Policy policy) {
+public record Witness(int tenant, Horizons horizons, Policy policy, long policyAt) {
     /** Those that the policy no longer stands by. */
     public Horizons withdrawnAt(long nowMillis) {
         Map<String, Long> ofPolicy = SweepSearch.horizonsAt(policy, nowMillis).byType();
@@ -26,7 +28,7 @@ public record Witness(int tenant, Horizons horizons, Policy policy) {
 
     /** For a relative, which may lack an identifier that it never had. Only its policy and horizons count. */
     public Witness asRelative() {
-        return new Witness(StandIns.NO_TENANT, horizons, policy);
+        return new Witness(StandIns.NO_TENANT, horizons, policy, policyAt);
     }
 
     public boolean isRelative() {

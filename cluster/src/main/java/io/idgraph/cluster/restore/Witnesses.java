@@ -13,6 +13,7 @@ import io.idgraph.cluster.replay.Witness;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.state.SweepHistory;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
@@ -29,7 +30,8 @@ record Witnesses(RestoreJob.Tools tools, Patience patience, Origin origin) {
                 .thenApply(info -> Optional.of(new Witness(
                         tenant.lineage().id() == origin.base().lineage().id() ? tenant.id() : StandIns.NO_TENANT,
                         info.horizons(),
-                        info.policy())))
+                        info.policy(),
+                        0)))
                 .exceptionallyCompose(
                         thrown -> switch (ServiceException.of(thrown).failure()) {
                             case SET_ASIDE, UNKNOWN_TENANT, GONE -> completedFuture(Optional.empty());
@@ -83,7 +85,13 @@ record Witnesses(RestoreJob.Tools tools, Patience patience, Origin origin) {
                                 made -> replay.finish(made, era, LaterBars.NONE, Objects::requireNonNull)
                                         .thenCompose(end -> replay.barsOf(made, 0, Keys.END)
                                                 .thenApply(page -> new Witness(
-                                                        made.id(), page.bars().horizons(), end.policy())))))
+                                                        made.id(),
+                                                        page.bars().horizons(),
+                                                        end.policy(),
+                                                        page.bars()
+                                                                .sweeps()
+                                                                .map(SweepHistory::policyAt)
+                                                                .orElse(0L))))))
                 .thenApply(witness -> {
                     if (last.base().lineage().id() != origin.base().lineage().id()) {
                         build.giveUp();

@@ -3,9 +3,11 @@ package io.idgraph.graph.draft;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.IgnoredSpans;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.wire.ByteWriter;
 
@@ -14,9 +16,11 @@ import io.idgraph.wire.ByteWriter;
  * links from right clocks. It is kept at the home, so that no link has one more key to look up in the slices.
  */
 public final class IgnoredTimes {
+    private final Home home;
     private final Slice kept;
 
     public IgnoredTimes(Home home) {
+        this.home = home;
         kept = home.giants();
     }
 
@@ -27,7 +31,15 @@ public final class IgnoredTimes {
     }
 
     public void note(long ts, Identifier identifier) {
-        kept.addOp(hashOf(ts, identifier));
+        note(new IgnoredSpans.Span(ts, ts), identifier);
+    }
+
+    /** Only the identifier's floor gets the whole span. */
+    public void note(IgnoredSpans.Span times, Identifier identifier) {
+        kept.addOp(hashOf(times.first(), identifier));
+        if (home.edition().isAtLeast(Edition.SIXTH)) {
+            home.erasures().noteIgnored(identifier, times);
+        }
     }
 
     public boolean include(long ts, End a, End b) {

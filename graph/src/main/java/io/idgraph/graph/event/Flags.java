@@ -19,6 +19,9 @@ public final class Flags {
     /** An erasure spares the other members of its identifiers' profiles. */
     public static final int ONLY_NAMED = 16;
 
+    /** An expiry says that a sweep to its time has been finished. Since the sixth edition. Only erasures use the bit too. */
+    public static final int ENDS_SWEEP = ONLY_NAMED;
+
     /** An erasure keeps its identifiers, and the erased logins and emails, out of later links too. */
     public static final int SUPPRESS = 32;
 

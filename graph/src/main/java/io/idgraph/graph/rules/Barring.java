@@ -130,13 +130,16 @@ final class Barring {
         }
     }
 
-    /** The erased ones for which the link has come before, when its time was too far ahead to count. No floor covers that. */
+    /** The erased ones for which the link has come before, when its time was too far ahead to count. */
     private static int ignoredBefore(Home home, EventCursor link) {
         IgnoredTimes ignored = new IgnoredTimes(home);
         int found = 0;
         for (int i = 0; !ignored.isEmpty() && i < link.identifierCount(); i++) {
-            if (home.erasures().isErased(link.array(), link.identifierOffset(i))
-                    && ignored.include(link.ts(), link.identifier(i))) {
+            Floor floor = home.erasures().floorOf(link.array(), link.identifierOffset(i));
+            if (floor != null
+                    && floor.state() != Floor.State.RETURNED
+                    && (floor.ignored().include(link.ts(), link.ts())
+                            || ignored.include(link.ts(), link.identifier(i)))) {
                 found |= 1 << i;
             }
         }

@@ -60,7 +60,13 @@ final class CurrentRules implements Rulebook {
             case HOLD -> cutter().hold(event);
             case BLOCK -> withBlocksListed(() -> cutter().block(event.ts()));
             case PART -> cutter().part();
-            case EXPIRE -> remover().expire(Objects.requireNonNull(event.id()), event.ts());
+            case EXPIRE -> {
+                String type = Objects.requireNonNull(event.id());
+                if (event.is(Flags.ENDS_SWEEP)) {
+                    home.noteSweepFinished(type, event.ts());
+                }
+                remover().expire(type, event.ts());
+            }
             case UNBLOCK -> withBlocksListed(() -> unblock(event));
             case ERASE -> eraser().erase(event);
             case UNSUPPRESS -> {

@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
 import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.IgnoredTimes;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
@@ -16,6 +17,7 @@ import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.IgnoredSpans;
 import io.idgraph.graph.state.TaskList;
 import io.idgraph.graph.state.Times;
 import io.idgraph.graph.table.Fingerprint;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives an erasure's targets their floors, and removes them with all their pairs. A giant takes many {@link Steps}. */
 final class Eraser {
@@ -40,6 +43,7 @@ final class Eraser {
     private List<End> named = List.of();
     private long ts;
     private Times covered = Times.NONE;
+    private IgnoredSpans.@Nullable Span ignored;
     private boolean onlyNamed;
     private boolean suppresses;
     private boolean datesSuppressions;
@@ -60,6 +64,7 @@ final class Eraser {
         boolean isOfRestore = Fingerprint.isAt(event.array(), event.identifierOffset(0));
         String id = Objects.requireNonNull(event.id());
         covered = isFifth && isOfRestore ? Bars.timesOf(id, ts) : Times.upTo(ts);
+        ignored = isOfRestore && home.edition().isAtLeast(Edition.SIXTH) ? Bars.ignoredOf(id) : null;
         onlyNamed = event.is(Flags.ONLY_NAMED);
         suppresses = event.is(Flags.SUPPRESS);
         datesSuppressions = isFifth && (!isOfRestore || Bars.datesASuppression(id));
@@ -125,6 +130,9 @@ final class Eraser {
 
     private void giveFloor(Identifier identifier, Times floor, boolean suppressed) {
         home.erasures().erase(identifier, floor, suppressed);
+        if (ignored != null) {
+            new IgnoredTimes(home).note(ignored, identifier);
+        }
         if (suppressed && datesSuppressions) {
             home.erasures().dateSuppression(identifier, ts);
         }

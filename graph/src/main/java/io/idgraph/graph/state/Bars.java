@@ -9,9 +9,12 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,17 +34,32 @@ public record Bars(
     private static final String DATED_ID_START = ID_START + "suppression-";
     private static final Pattern ID_WITH_GAP = Pattern.compile(ID_START + "[0-9]+-gap-([0-9]{1,18})-([0-9]{1,18})");
 
-    /** The policy's days at a position. A sweep below an earlier horizon leaves no other trace outside the log. */
-    public record Expiry(long position, Map<String, Integer> daysByType) {
+    private static final Pattern ID_WITH_IGNORED =
+            Pattern.compile(ID_START + "[0-9]+-ignored-([0-9a-f]{1,16})-([0-9a-f]{1,16})");
+
+    /**
+     * The policy's days at a position.
+     *
+     * @param sweeps null before the sixth edition
+     */
+    public record Expiry(
+            long position,
+            Map<String, Integer> daysByType,
+            @Nullable SweepHistory sweeps) {
         public static @Nullable Expiry of(Home home) {
             return home.edition().isAtLeast(Edition.FIFTH) && !home.horizons().isEmpty()
-                    ? new Expiry(home.position(), home.policy().expireAfterDays())
+                    ? new Expiry(home.position(), home.policy().expireAfterDays(), home.sweeps())
                     : null;
         }
     }
 
     public Bars(Horizons horizons, List<Floor> floors) {
         this(horizons, floors, null);
+    }
+
+    /** Empty before the sixth edition, and without a horizon. */
+    public Optional<SweepHistory> sweeps() {
+        return Optional.ofNullable(expiry).map(Expiry::sweeps);
     }
 
     /** Whether a restore's erasure with this ID has its suppression's time. The others have their floors'. */
@@ -57,6 +75,15 @@ public record Bars(
                 : Times.upTo(ts);
     }
 
+    /** The ignored times that a restore's erasure with this ID adds to its floor. */
+    public static IgnoredSpans.@Nullable Span ignoredOf(String id) {
+        Matcher span = ID_WITH_IGNORED.matcher(id);
+        return span.matches()
+                ? new IgnoredSpans.Span(
+                        HexFormat.fromHexDigitsToLong(span.group(1)), HexFormat.fromHexDigitsToLong(span.group(2)))
+                : null;
+    }
+
     public static Bars read(ByteReader in) {
         return new Bars(Horizons.read(in), in.list(Floor::read));
     }
@@ -70,9 +97,11 @@ public record Bars(
         if (!in.hasMore()) {
             return this;
         }
-        var found = new Expiry(in.varint(), new TreeMap<>());
-        in.list(item -> found.daysByType().put(item.string(), item.smallVarint()));
-        return new Bars(horizons, floors, found);
+        long position = in.varint();
+        Map<String, Integer> daysByType = new TreeMap<>();
+        in.list(item -> daysByType.put(item.string(), item.smallVarint()));
+        return new Bars(
+                horizons, floors, new Expiry(position, daysByType, in.hasMore() ? SweepHistory.read(in) : null));
     }
 
     /** Nothing may follow. */
@@ -82,6 +111,9 @@ public record Bars(
                     .list(
                             expiry.daysByType().entrySet(),
                             (days, item) -> item.string(days.getKey()).varint(days.getValue()));
+            if (expiry.sweeps() != null) {
+                expiry.sweeps().writeTo(out);
+            }
         }
     }
 
@@ -108,13 +140,18 @@ public record Bars(
             boolean suppressesUndated = suppresses && floor.suppressedAt() == Floor.UNDATED;
             Times times = floor.times();
             String gap = times.haveGap() ? "-gap-" + times.allUpTo() + "-" + times.spanStart() : "";
-            if (own == null || !own.times().and(times).equals(own.times()) || (suppresses && !isSuppressed)) {
+            boolean erases =
+                    own == null || !own.times().and(times).equals(own.times()) || (suppresses && !isSuppressed);
+            if (erases) {
                 entries.add(new Event(
                         Op.ERASE,
                         id + gap,
                         floor.ts(),
                         named,
                         Flags.ONLY_NAMED | (suppressesUndated ? Flags.SUPPRESS : 0)));
+            }
+            if (erases || Objects.requireNonNull(own).state() != Floor.State.RETURNED) {
+                addIgnored(floor, own == null ? IgnoredSpans.NONE : own.ignored(), id, entries);
             }
             long ownTime = own == null ? Floor.UNDATED : own.suppressedAt();
             boolean wasLiftedBetween = suppresses
@@ -137,5 +174,19 @@ public record Bars(
             }
         }
         return entries.build();
+    }
+
+    /** For an identifier that is erased by then, so that the entries do nothing else. */
+    private static void addIgnored(Floor floor, IgnoredSpans known, String id, EventBatch.Builder entries) {
+        for (IgnoredSpans.Span span : floor.ignored().spans()) {
+            if (!known.include(span.first(), span.last())) {
+                entries.add(new Event(
+                        Op.ERASE,
+                        "%s-ignored-%x-%x".formatted(id, span.first(), span.last()),
+                        floor.times().allUpTo(),
+                        List.of(floor.of().asIdentifier()),
+                        Flags.ONLY_NAMED));
+            }
+        }
     }
 }

@@ -180,8 +180,22 @@ public final class Erasures {
         put(
                 old == null
                         ? new Floor(fingerprint, latest, List.of(new Floor.Period(latest, times, state)))
+                                .ignoring(latest, takeIgnored(fingerprint))
                         : old.after(latest, times, state).allErased());
         unlistBlock(identifier);
+    }
+
+    /** Its floor gets them, now or when it is erased, so that they are archived with it. Since the sixth edition. */
+    public void noteIgnored(Identifier identifier, IgnoredSpans.Span span) {
+        var times = new IgnoredSpans(List.of(span));
+        Fingerprint fingerprint = Fingerprint.of(table.keys(), identifier);
+        Floor floor = floorOf(fingerprint);
+        if (floor == null) {
+            ByteWriter all = takeIgnored(fingerprint).and(times).writeTo(new ByteWriter());
+            table.putPair(fingerprint.key(), nameOfIgnored(fingerprint), all.toBytes());
+        } else if (!floor.ignored().and(times).equals(floor.ignored())) {
+            put(floor.ignoring(counters.position, times));
+        }
     }
 
     /** For a link that a suppression has refused, so that it stays refused afterwards. */
@@ -317,6 +331,19 @@ public final class Erasures {
                 floor.of().key(),
                 nameOf(floor.of()),
                 floor.writeBody(new ByteWriter()).toBytes());
+    }
+
+    private IgnoredSpans takeIgnored(Fingerprint fingerprint) {
+        byte[] stored = table.pair(fingerprint.key(), nameOfIgnored(fingerprint));
+        if (stored == null) {
+            return IgnoredSpans.NONE;
+        }
+        table.deletePair(fingerprint.key(), nameOfIgnored(fingerprint));
+        return IgnoredSpans.read(new ByteReader(stored));
+    }
+
+    private static byte[] nameOfIgnored(Fingerprint fingerprint) {
+        return Arrays.copyOf(nameOf(fingerprint), Long.BYTES + 2);
     }
 
     private static byte[] nameOf(Fingerprint fingerprint) {

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param periods oldest first. The earlier ones tell which entries of the log must conceal the identifier
  * @param suppressedAt the time of its suppression, or {@link #UNDATED}. Its own cannot tell, since refused links raise it
  * @param erasedTs its time as the last erasure left it. Before the fifth edition, refused links raised this too
+ * @param ignored links with these times leave it out too, until it returns
  */
-public record Floor(Fingerprint of, long changedAt, List<Period> periods, long suppressedAt, long erasedTs) {
+public record Floor(
+        Fingerprint of, long changedAt, List<Period> periods, long suppressedAt, long erasedTs, IgnoredSpans ignored) {
     /** It is not suppressed, or has been since before the fifth edition. */
     static final long UNDATED = Long.MIN_VALUE;
 
-    /** Announces the suppression's time, where the number of periods would be. A second announces the erased time. */
+    /** Announces the suppression's time, where the number of periods would be. A second announces the erased time, and a third the ignored ones. */
     private static final int DATED = 0;
 
     /** Beyond these, the log conceals the identifier in its oldest entries, even where it counted. */
@@ -65,7 +67,7 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
     }
 
     public Floor(Fingerprint of, long changedAt, List<Period> periods) {
-        this(of, changedAt, periods, UNDATED, periods.getLast().times.last());
+        this(of, changedAt, periods, UNDATED, periods.getLast().times.last(), IgnoredSpans.NONE);
     }
 
     public static Floor read(ByteReader in) {
@@ -115,6 +117,7 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
         long changedAt = in.varint();
         long suppressedAt = in.skipIf(DATED) ? in.zigzag() : UNDATED;
         Long erasedTs = in.skipIf(DATED) ? in.zigzag() : null;
+        IgnoredSpans ignored = in.skipIf(DATED) ? IgnoredSpans.read(in) : IgnoredSpans.NONE;
         List<Period> periods = in.list(from -> Period.read(from, changedAt));
         if (periods.isEmpty()) {
             throw new MalformedException("a floor has no time");
@@ -124,16 +127,20 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
                 changedAt,
                 periods,
                 suppressedAt,
-                erasedTs == null ? periods.getLast().times.last() : erasedTs);
+                erasedTs == null ? periods.getLast().times.last() : erasedTs,
+                ignored);
     }
 
     ByteWriter writeBody(ByteWriter out) {
         out.varint(changedAt);
-        if (suppressedAt != UNDATED || erasedTs != ts()) {
+        if (suppressedAt != UNDATED || erasedTs != ts() || !ignored.isEmpty()) {
             out.u8(DATED).zigzag(suppressedAt);
         }
-        if (erasedTs != ts()) {
+        if (erasedTs != ts() || !ignored.isEmpty()) {
             out.u8(DATED).zigzag(erasedTs);
+        }
+        if (!ignored.isEmpty()) {
+            ignored.writeTo(out.u8(DATED));
         }
         return out.list(periods, (period, to) -> period.writeTo(to, changedAt));
     }
@@ -151,7 +158,18 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
                 state == State.RETURNED ? changedAt : position,
                 next,
                 state == State.SUPPRESSED ? suppressedAt : UNDATED,
-                erasedTs);
+                erasedTs,
+                ignored);
+    }
+
+    Floor ignoring(long position, IgnoredSpans more) {
+        return new Floor(
+                of,
+                state() == State.RETURNED ? changedAt : position,
+                periods,
+                suppressedAt,
+                erasedTs,
+                ignored.and(more));
     }
 
     /** For the floors of two histories: both had erased her, and here she has come back after all that the other erased. */
@@ -163,7 +181,7 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
 
     /** Every link that it covers now counts as erased. */
     Floor allErased() {
-        return new Floor(of, changedAt, periods, suppressedAt, ts());
+        return new Floor(of, changedAt, periods, suppressedAt, ts(), ignored);
     }
 
     /** A suppression from before the fifth edition is no newer than its floor was then, nor than the upgrade. */
@@ -174,7 +192,7 @@ public record Floor(Fingerprint of, long changedAt, List<Period> periods, long s
     }
 
     Floor withSuppressionAt(long ts) {
-        return new Floor(of, changedAt, periods, Math.max(ts, suppressedAt), erasedTs);
+        return new Floor(of, changedAt, periods, Math.max(ts, suppressedAt), erasedTs, ignored);
     }
 
     private @Nullable Period periodAt(long position) {

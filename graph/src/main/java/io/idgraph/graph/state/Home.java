@@ -70,6 +70,7 @@ public final class Home implements AutoCloseable {
     private final TopList busiestHubs = new TopList();
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
     private Horizons horizons = Horizons.NONE;
+    private SweepHistory sweeps = SweepHistory.NONE;
     private Policy policy;
     private Limits limits;
 
@@ -179,6 +180,18 @@ public final class Home implements AutoCloseable {
         }
     }
 
+    /** Null before the sixth edition. */
+    public @Nullable SweepHistory sweeps() {
+        return edition.isAtLeast(Edition.SIXTH) ? sweeps : null;
+    }
+
+    public void noteSweepFinished(String type, long ts) {
+        if (edition.isAtLeast(Edition.SIXTH)) {
+            sweeps = sweeps.withFinished(type, ts);
+            counters.noteBar(Marks.NONE, position());
+        }
+    }
+
     public EventTimes eventTimes() {
         return eventTimes;
     }
@@ -253,10 +266,14 @@ public final class Home implements AutoCloseable {
     public void replacePolicy(Policy next) {
         counters.position++;
         eventTimes.follow(policy, next);
-        if (!horizons.isEmpty()
-                && next.edition().isAtLeast(Edition.FIFTH)
-                && !next.expireAfterDays().equals(policy.expireAfterDays())) {
+        boolean changesExpiry = !next.expireAfterDays().equals(policy.expireAfterDays());
+        if (!horizons.isEmpty() && next.edition().isAtLeast(Edition.FIFTH) && changesExpiry) {
             counters.noteBar(Marks.NONE, position());
+        }
+        if (!horizons.isEmpty() && next.edition().isAtLeast(Edition.SIXTH) && !edition.isAtLeast(Edition.SIXTH)) {
+            sweeps = new SweepHistory(Horizons.NONE, horizons, position(), position());
+        } else if (changesExpiry && next.edition().isAtLeast(Edition.SIXTH)) {
+            sweeps = sweeps.withPolicyAt(position());
         }
         setPolicy(next);
         if (edition().isAtLeast(Edition.FOURTH)) {
@@ -460,6 +477,9 @@ public final class Home implements AutoCloseable {
             eventTimes.writeTo(out.optional(erasures.begun(), EventBatch::writeTo));
             recentLinks.writeTo(out);
         }
+        if (edition.isAtLeast(Edition.SIXTH)) {
+            sweeps.writeTo(out);
+        }
         return out.toBytes();
     }
 
@@ -488,6 +508,9 @@ public final class Home implements AutoCloseable {
             erasures.begin(in.optional(from -> EventBatch.of(from.blob())));
             eventTimes.restore(in);
             recentLinks.restore(in);
+        }
+        if (edition.isAtLeast(Edition.SIXTH)) {
+            sweeps = SweepHistory.read(in);
         }
     }
 }

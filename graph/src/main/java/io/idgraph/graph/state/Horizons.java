@@ -49,6 +49,18 @@ public final class Horizons {
         return raised;
     }
 
+    /** Those that are higher than the other's. */
+    public Horizons above(Horizons other) {
+        SortedMap<String, Long> higher = new TreeMap<>(byType);
+        higher.entrySet().removeIf(horizon -> horizon.getValue() <= other.of(horizon.getKey()));
+        return new Horizons(higher);
+    }
+
+    /** That of the type, or {@link Marks#NONE}. */
+    public long of(String type) {
+        return byType.getOrDefault(type, Marks.NONE);
+    }
+
     /** That of the packed identifier's type, or {@link Marks#NONE}. */
     public long of(byte[] packed, int offset) {
         return isEmpty() ? Marks.NONE : byType.getOrDefault(PackedIdentifier.typeCountedAs(packed, offset), Marks.NONE);

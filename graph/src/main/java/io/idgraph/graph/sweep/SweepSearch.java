@@ -1,6 +1,8 @@
 package io.idgraph.graph.sweep;
 
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.ScatterGather;
@@ -55,6 +57,22 @@ public final class SweepSearch {
         return events.build();
     }
 
+    /** Entries that raise the horizons, and remove nothing. */
+    public static EventBatch raising(Horizons horizons) {
+        return entriesOf(horizons, Flags.NONE);
+    }
+
+    /** The same, which also say that a sweep to them is finished. They must follow all its entries. Since the sixth edition. */
+    public static EventBatch ending(Horizons horizons) {
+        return entriesOf(horizons, Flags.ENDS_SWEEP);
+    }
+
+    private static EventBatch entriesOf(Horizons horizons, int flags) {
+        EventBatch.Builder events = new EventBatch.Builder();
+        horizons.byType().forEach((type, ts) -> events.add(new Event(Op.EXPIRE, type, ts, List.of(), flags)));
+        return events.build();
+    }
+
     public static Horizons horizonsAt(Policy policy, long nowMillis) {
         return horizonsAt(policy.expireAfterDays(), nowMillis);
     }
@@ -89,9 +107,7 @@ public final class SweepSearch {
 
     private EventBatch raiseHorizons() {
         hasRaisedHorizons = true;
-        EventBatch.Builder events = new EventBatch.Builder();
-        horizons.byType().forEach((type, ts) -> events.add(Op.EXPIRE, type, ts, List.of()));
-        return events.build();
+        return raising(horizons);
     }
 
     private EventBatch expire(List<List<HeldPartners>> byProfile) {

@@ -18,7 +18,10 @@ import io.idgraph.graph.state.Horizons;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateEventsAfterErasureTest {
@@ -35,6 +38,28 @@ class LateEventsAfterErasureTest {
         assertThat(tenant.status(untimed(fast, ADA, "cookie:new"))).isEqualTo(Status.ERASED);
         assertThat(tenant.status(link(fast, ADA, "cookie:new"))).isEqualTo(Status.ERASED);
         assertThat(tenant.status(link(NOW + 1, ADA))).isEqualTo(Status.APPLIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aTenantThatHasGoneBackKeepsOutIgnoredTimesAndLetsHerReturnBetweenDistantOnes(int links) {
+        long fast = NOW + 2 * Event.UNSURE_AHEAD_MILLIS_MAX;
+        long absurd = 100 * NOW;
+        LocalTenant back = tenant.restoredCopy();
+        LongStream.range(0, links).forEach(i -> tenant.apply(untimed(fast + i * i, ADA)));
+        tenant = tenant.restoredCopy();
+        tenant.apply(event(Op.ERASE, "e", NOW, ADA), untimed(absurd, ADA));
+        Floor floor = tenant.home.erasures().floorOf(identifier(ADA).packed(), 0);
+        Bars bars = Bars.read(new ByteWriter()
+                .add(new Bars(Horizons.NONE, List.of(floor))::writeTo)
+                .reader());
+
+        back.apply(bars.entriesFor(back.home.erasures(), 0, 0));
+
+        assertThat(bars.entriesFor(back.home.erasures(), 0, 0).count()).isZero();
+        assertThat(LongStream.concat(LongStream.range(0, links).map(i -> fast + i * i), LongStream.of(absurd)))
+                .allMatch(ts -> back.status(link(ts, ADA)) == Status.ERASED);
+        assertThat(back.status(link(fast + Event.UNSURE_AHEAD_MILLIS_MAX, ADA))).isEqualTo(Status.APPLIED);
     }
 
     @Test

@@ -107,7 +107,6 @@ class OpenRemovalIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a floor does not carry ignored times", withExceptions = AssertionError.class)
     void aLinkFromAVeryFastClockRevivesNobodyAfterTheTenantHasGoneBack() {
         LocalTenant back = tenant.restoredCopy();
         tenant.apply(untimed(NOW + 60 * DAY, ADA, BROWSER), event(Op.ERASE, "e", NOW, ADA));
