@@ -4,6 +4,8 @@ package io.idgraph.control.api;
 public enum Feature {
     /** A cluster waits where it may have a second history: after a cold restore, a doubt or a fork. */
     HISTORY_HOLDS(Levels.THIRD),
+    /** Segment's events link no email or phone that may be their group's. */
+    COMPANY_CONTACTS(Levels.THIRD),
     /** Tenants come under the sixth edition of the matching rules. */
     SIXTH_EDITION(Levels.THIRD),
     /** A node takes keys only while its copy of the catalog was lately confirmed, if need be by its peers. */

@@ -46,7 +46,7 @@ public final class EventParser {
         return this;
     }
 
-    /** Has it refuse what a cluster at this level cannot log. */
+    /** Has it read events as every node of a cluster at this level does. */
     public EventParser atLevel(int ofCluster) {
         level = ofCluster;
         return this;

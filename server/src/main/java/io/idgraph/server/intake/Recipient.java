@@ -26,6 +26,11 @@ public record Recipient(String name, Spelling spelling, Upgrades upgrades) {
         return isBefore(upgrades.fourthEditionUntil(), Event.UNSURE_AHEAD_MILLIS_MAX, ts);
     }
 
+    /** The same for a release up to 0.5.1. */
+    boolean mayDateFromFifthEdition(long ts) {
+        return isBefore(upgrades.fifthEditionUntil(), Event.UNSURE_AHEAD_MILLIS_MAX, ts);
+    }
+
     /** Consumes an event's {@code tenant}. Null and an empty string name none. */
     boolean isOtherThan(JsonScanner json) {
         int first = json.peek();

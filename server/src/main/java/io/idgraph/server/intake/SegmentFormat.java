@@ -3,6 +3,7 @@ package io.idgraph.server.intake;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.control.api.Feature;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
@@ -119,10 +120,15 @@ final class SegmentFormat implements EventFormat {
         return new Type(spelling, kind);
     }
 
+    private static boolean isContactOfContext(SegmentField field) {
+        return field == SegmentField.CONTEXT_EMAIL || field == SegmentField.CONTEXT_PHONE;
+    }
+
     /** The reading of the event just scanned. */
     private final class Reading {
         private final JsonScanner json;
         private final SubmissionBuilder events;
+        private final boolean leavesOutCompanies;
         private int ownEmails;
         private int ownPhones;
         private boolean inheritsContact;
@@ -131,9 +137,15 @@ final class SegmentFormat implements EventFormat {
         /** A redelivery that named more than the first delivery did could get round a retraction. */
         private boolean mayDateFromFirstEdition;
 
+        private SegmentCall call = SegmentCall.UNKNOWN;
+
+        /** An {@code identify} confirms its traits, whatever else it has. Not if 0.5.1 may have saved it unconfirmed. */
+        private boolean putsTraitsFirst;
+
         Reading(JsonScanner json, SubmissionBuilder events) {
             this.json = json;
             this.events = events;
+            this.leavesOutCompanies = Feature.COMPANY_CONTACTS.isOnAt(events.level());
         }
 
         void read() {
@@ -159,8 +171,10 @@ final class SegmentFormat implements EventFormat {
                 // Properties may be a friend's, so no more of them are read.
                 own.adopt(field -> !field.isWithin(SegmentField.PROPERTIES));
             }
-            SegmentCall call = call();
-            takeOwn(call);
+            call = call();
+            putsTraitsFirst =
+                    call == SegmentCall.IDENTIFY && !events.recipient().mayDateFromFifthEdition(isUntimed ? 0 : ts);
+            takeOwn();
             if (envelope != null) {
                 inherit(envelope.fields());
             }
@@ -210,7 +224,7 @@ final class SegmentFormat implements EventFormat {
             return own.has(SegmentField.ENVELOPE) && !own.has(SegmentField.MESSAGE_ID);
         }
 
-        private void takeOwn(SegmentCall call) {
+        private void takeOwn() {
             ownKinds.clear();
             take(own, SegmentField.USER_ID, LOGIN, Use.LINK);
             SegmentSdk sdk = own.has(SegmentField.LIBRARY_NAME) ? SegmentSdk.namedIn(own, json) : sdkOfBatch;
@@ -220,11 +234,12 @@ final class SegmentFormat implements EventFormat {
             boolean wasAnonymous = call == SegmentCall.ALIAS && !ownKinds.contains(Kind.COOKIE);
             take(own, SegmentField.PREVIOUS_ID, PREVIOUS_COOKIE, wasAnonymous ? Use.LINK : Use.REPORT);
             walkContext(own, this::takeOfOwnContext);
-            take(own, SegmentField.TRAITS_EMAIL, EMAIL, useOfTraits(call));
-            take(own, SegmentField.TRAITS_PHONE, PHONE, useOfTraits(call));
+            take(own, SegmentField.TRAITS_EMAIL, EMAIL, useOfTraits());
+            take(own, SegmentField.TRAITS_PHONE, PHONE, useOfTraits());
             // Beside the sender's own address it is a friend's, as in an invitation.
             boolean isFriends = namesSendersEmail || batchNamesAnotherEmail();
-            take(own, SegmentField.PROPERTIES_EMAIL, EMAIL, isFriends ? Use.REPORT : Use.LINK);
+            boolean isCompanys = leavesOutCompanies && call == SegmentCall.GROUP;
+            take(own, SegmentField.PROPERTIES_EMAIL, EMAIL, isFriends || isCompanys ? Use.REPORT : Use.LINK);
             take(own, SegmentField.PROPERTIES_PHONE, PHONE, Use.REPORT);
         }
 
@@ -236,8 +251,9 @@ final class SegmentFormat implements EventFormat {
             Identifier inProperties = events.valueOf(EMAIL.name, json, true).identifier();
             return inheritedFrom(envelope.fields()).stream()
                     .filter(value -> value.field == SegmentField.CONTEXT_EMAIL && inherits(value))
-                    .map(Inherited::value)
-                    .anyMatch(email -> email.isWellFormed() && !Objects.equals(email.identifier(), inProperties));
+                    .filter(email -> email.value.isWellFormed())
+                    .anyMatch(email -> !Objects.equals(email.value.identifier(), inProperties)
+                            || mayBeCompanys(email.field, email.value));
         }
 
         private Set<Inherited> inheritedFrom(SegmentFields context) {
@@ -248,9 +264,62 @@ final class SegmentFormat implements EventFormat {
         }
 
         private void takeOfOwnContext(SegmentFields fields, SegmentField field, Type type, Use use) {
-            if (field != SegmentField.ADVERTISING_ID || allowsAdTracking()) {
+            SubmissionBuilder.Value contact = mayDoubt(field) ? valueIn(own, field, type) : null;
+            if (contact != null && (mayBeCompanys(field, contact) || isOutdated(field, contact))) {
+                take(fields, field, type, Use.REPORT);
+                // It may be hers all the same, and an address beside it a friend's.
+                namesSendersEmail |= type.kind == Kind.EMAIL && contact.isWellFormed();
+            } else if (field != SegmentField.ADVERTISING_ID || allowsAdTracking()) {
                 take(fields, field, type, use);
             }
+        }
+
+        /** Spares most events a second normalisation. */
+        private boolean mayDoubt(SegmentField field) {
+            return isContactOfContext(field) && (own.has(SegmentField.GROUP_ID) || own.has(SegmentField.TRAITS));
+        }
+
+        /**
+         * After a {@code group} call, Jitsu's SDK names the group in each event, and mixes its traits into the context
+         * of all but these two calls. Segment's and RudderStack's put only the user's there, also in a {@code group}.
+         */
+        private boolean mayBeCompanys(SegmentField field, SubmissionBuilder.Value value) {
+            if (!leavesOutCompanies || !isContactOfContext(field)) {
+                return false;
+            }
+            return switch (call) {
+                case IDENTIFY -> false;
+                case GROUP -> {
+                    SubmissionBuilder.Value ofGroup = traitBeside(field);
+                    yield ofGroup != null && Objects.equals(ofGroup.identifier(), value.identifier());
+                }
+                case TRACK, PAGE, SCREEN, ALIAS, UNKNOWN ->
+                    own.has(SegmentField.GROUP_ID)
+                            && !(own.readString(json, SegmentField.GROUP_ID) && json.textLength() == 0);
+            };
+        }
+
+        /** An SDK's context can still have the address that an {@code identify} replaces. */
+        private boolean isOutdated(SegmentField field, SubmissionBuilder.Value value) {
+            SubmissionBuilder.Value current = putsTraitsFirst ? traitBeside(field) : null;
+            return current != null
+                    && current.isWellFormed()
+                    && !Objects.equals(current.identifier(), value.identifier());
+        }
+
+        private SubmissionBuilder.@Nullable Value traitBeside(SegmentField ofContext) {
+            return ofContext == SegmentField.CONTEXT_EMAIL
+                    ? valueIn(own, SegmentField.TRAITS_EMAIL, EMAIL)
+                    : valueIn(own, SegmentField.TRAITS_PHONE, PHONE);
+        }
+
+        /** Null if the field is absent or empty. */
+        private SubmissionBuilder.@Nullable Value valueIn(SegmentFields fields, SegmentField field, Type type) {
+            if (!fields.has(field)) {
+                return null;
+            }
+            boolean isText = fields.readString(json, field) || readInteger();
+            return json.textLength() == 0 ? null : events.valueOf(type.name, json, isText);
         }
 
         private void inherit(SegmentFields context) {
@@ -259,7 +328,9 @@ final class SegmentFormat implements EventFormat {
                     continue;
                 }
                 int valuesBefore = events.valueCount();
-                if (value.use == Use.REPORT || (value.isLaterAddition && mayDateFromFirstEdition)) {
+                if (value.use == Use.REPORT
+                        || (value.isLaterAddition && mayDateFromFirstEdition)
+                        || mayBeCompanys(value.field, value.value)) {
                     events.ignoreUnlessAdded(value.value);
                 } else {
                     events.add(value.value);
@@ -267,7 +338,7 @@ final class SegmentFormat implements EventFormat {
                 }
                 if (value.use == Use.REPORT) {
                     ownKinds.add(value.kind);
-                    ownEmails += value.kind == Kind.EMAIL ? events.valueCount() - valuesBefore : 0;
+                    ownEmails += value.kind == Kind.EMAIL && !putsTraitsFirst ? events.valueCount() - valuesBefore : 0;
                 }
             }
         }
@@ -275,12 +346,9 @@ final class SegmentFormat implements EventFormat {
         private Set<Inherited> normalise(SegmentFields context) {
             Set<Inherited> values = new LinkedHashSet<>();
             walkContext(context, (fields, field, type, use) -> {
-                if (fields.has(field)) {
-                    boolean isText = fields.readString(json, field) || readInteger();
-                    if (json.textLength() > 0) {
-                        var value = events.valueOf(type.name, json, isText);
-                        values.add(new Inherited(field, type.kind, type.isLaterAddition, use, value));
-                    }
+                SubmissionBuilder.Value value = valueIn(fields, field, type);
+                if (value != null) {
+                    values.add(new Inherited(field, type.kind, type.isLaterAddition, use, value));
                 }
             });
             return values;
@@ -306,7 +374,7 @@ final class SegmentFormat implements EventFormat {
         }
 
         /** A company's address would join all who work there. */
-        private Use useOfTraits(SegmentCall call) {
+        private Use useOfTraits() {
             return switch (call) {
                 case IDENTIFY -> Use.LINK;
                 case GROUP -> Use.SKIP;
@@ -372,7 +440,7 @@ final class SegmentFormat implements EventFormat {
                 boolean isWellFormed = events.addIdentifier(type.name, json);
                 namesSendersEmail |= isWellFormed && type.kind == Kind.EMAIL;
             }
-            if (type.kind == Kind.EMAIL) {
+            if (type.kind == Kind.EMAIL && (isRead || !putsTraitsFirst)) {
                 ownEmails += events.valueCount() - valuesBefore;
             } else if (type.kind == Kind.PHONE && isRead) {
                 ownPhones += events.valueCount() - valuesBefore;

@@ -127,6 +127,10 @@ final class SubmissionBuilder {
         return recipient.isOtherThan(json);
     }
 
+    int level() {
+        return level;
+    }
+
     long nowMillis() {
         return nowMillis;
     }

@@ -163,13 +163,16 @@ class SegmentCallsTest {
                 "type:'identify', userId:'a', traits:{email:'host@example.com'}",
                 "type:'identify', anonymousId:'g', traits:{email:'friend@example.org'}",
                 "type:'track', userId:'a', properties:{email:'friend@example.org'}",
-                "type:'identify', userId:'friend', anonymousId:'g', traits:{email:'friend@example.org'}",
-                "type:'identify', userId:'a', traits:{email:'x@example.com'}, context:{traits:{email:'y@example.com'}}");
+                "type:'identify', userId:'friend', anonymousId:'g', traits:{email:'friend@example.org'}");
         assertThat(sizeOfProfile()).isEqualTo(2);
 
         sendInOrder(
-                "type:'identify', userId:'a', traits:{email:'New@example.com'}, context:{traits:{email:'new@example.com'}}");
+                "type:'identify', userId:'a', traits:{email:'x@example.com'}, context:{traits:{email:'y@example.com'}}");
         assertThat(sizeOfProfile()).isEqualTo(3);
+
+        sendInOrder(
+                "type:'identify', userId:'a', traits:{email:'New@example.com'}, context:{traits:{email:'new@example.com'}}");
+        assertThat(sizeOfProfile()).isEqualTo(4);
     }
 
     @Test

@@ -69,10 +69,11 @@ class SegmentFormatTest {
     }
 
     @Test
-    void anEmailPastTheEndOfThatListStillKeepsAnIdentifyUnconfirmed() {
+    void anEmailPastTheEndOfThatListIsNotConfirmedWithHerOwn() {
         Submission parsed = batch("""
                 {"batch":[{"type":"identify","traits":{"email":"a@b.c"},"properties":{"email":"z@b.c"},%s}]}""".formatted(contextOfOrders("%d")));
-        assertThat(only(parsed).is(Flags.CONFIRMED)).isFalse();
+        assertThat(only(parsed).identifiers()).hasToString("[email:a@b.c]");
+        assertThat(only(parsed).is(Flags.CONFIRMED)).isTrue();
     }
 
     @Test
