@@ -74,7 +74,8 @@ export class Trial {
 
   async addTenant(name: string, change: PolicyChange, traffic: Traffic, gapMs = this.gapMs): Promise<Clients> {
     const clients = new Clients(this.access, name, traffic, gapMs);
-    await clients.insist({ kind: "policy", change });
+    // Without introductions, repair would have nothing to part.
+    await clients.insist({ kind: "policy", change: { weak_joins: "first", ...change } });
     this.tenants.push(clients);
     clients.start();
     this.startMixedCalls();

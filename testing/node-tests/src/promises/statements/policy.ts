@@ -9,7 +9,7 @@ export const DEFAULT_POLICY: Policy = {
   partitions: 1,
   confirm_emails: true,
   hashed_emails: true,
-  weak_joins: "first",
+  weak_joins: "none",
 };
 
 /** The policy fields alone, in a form that can be compared. */

@@ -30,8 +30,9 @@ final class PolicyOptions {
     @Option(
             names = "--weak-joins",
             paramLabel = "none|first|any",
-            description = "What a weak type may join: first lets it introduce a login to its first email, and any"
-                    + " lets it join all but two logins or two emails.")
+            description =
+                    "What a weak type may join. With none, the default, it joins no two known people. first lets"
+                            + " it introduce a login to its first email, and any lets it join all but two logins or two emails.")
     private @Nullable String weakJoins;
 
     @Option(

@@ -264,7 +264,7 @@ public final class EpochRun implements AutoCloseable {
         boolean isSettled = plan.settled.get(eventsBefore + event.index());
         if (isSettled && plan.repeats.hasMore()) { // Version 1 has marks in their place.
             long key = home.keys().profile(repeats.next());
-            repeats.writeMutation(key, event.ts(), leftOut, streamOf(key));
+            repeats.writeMutation(key, event.ts(), leftOut, home.edition(), streamOf(key));
         }
         return isSettled;
     }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.wire.ByteReader;
@@ -40,10 +41,12 @@ final class SettledRepeats {
     }
 
     /** Writes the repeat's effect, if it has any. {@code leftOut} has a bit for each identifier below its horizon. */
-    void writeMutation(long profileKey, long ts, int leftOut, ByteWriter out) {
+    void writeMutation(long profileKey, long ts, int leftOut, Edition edition, ByteWriter out) {
         if (marksRise) {
             int marksStart = Mutations.startRaisingMarks(out, profileKey).u8(0).size();
-            copyMembers(leftOut, out.zigzag(ts));
+            int afterTime = out.zigzag(ts).size();
+            copyMembers(leftOut, out);
+            Marks.addProof(edition.proofOf(false), out.array(), afterTime);
             // An event has so few identifiers that the length is a varint of one byte.
             out.array()[marksStart - 1] = (byte) (out.size() - marksStart);
         }

@@ -3,6 +3,7 @@ package io.idgraph.graph.policy;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Proof;
 import io.idgraph.graph.profile.Tally;
 
 /**
@@ -49,6 +50,11 @@ public enum Edition {
 
     public final boolean isAtLeast(Edition other) {
         return compareTo(other) >= 0;
+    }
+
+    /** Of a link, which is {@code vouched} if it came as confirmed. */
+    public final Proof proofOf(boolean vouched) {
+        return vouched ? Proof.SENDERS_WORD : isAtLeast(SIXTH) ? Proof.NONE : Proof.LATER_DAY;
     }
 
     /** What the identifier counts as. */

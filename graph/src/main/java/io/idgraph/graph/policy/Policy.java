@@ -68,7 +68,7 @@ public record Policy(
                 0,
                 0,
                 0,
-                WeakJoins.FIRST,
+                edition.isAtLeast(Edition.SIXTH) ? WeakJoins.NONE : WeakJoins.FIRST,
                 Map.of(),
                 PURGE_AFTER_HOURS);
     }

@@ -33,6 +33,7 @@ public final class History {
     /** An email was held apart from this login as unconfirmed, or this email from a login that had none. */
     public static final long HELD_EMAIL = 1L << 62;
 
+    /** The same for a phone. Before the sixth edition only a login has it. */
     public static final long HELD_PHONE = 1L << 63;
 
     private static final long HELD = DISTRUSTS_MATCH | LOST_EMAIL | HELD_EMAIL | HELD_PHONE;

@@ -14,16 +14,19 @@ public final class LinkFlags {
 
     private LinkFlags() {}
 
-    /** The flags of a pair with this mark after another link, which is {@code vouched} if it came as confirmed. */
-    public static int afterLink(int flags, long mark, long ts, boolean vouched) {
-        return vouched ? (flags | CONFIRMED) & ~DOUBTED : Marks.isLaterDay(ts, mark) ? flags | CONFIRMED : flags;
+    /** The flags of a pair with this mark after another link. */
+    public static int afterLink(int flags, long mark, long ts, Proof proof) {
+        if (proof == Proof.SENDERS_WORD) {
+            return (flags | CONFIRMED) & ~DOUBTED;
+        }
+        return proof == Proof.LATER_DAY && Marks.isLaterDay(ts, mark) ? flags | CONFIRMED : flags;
     }
 
     /**
      * Whether a repeat may do more to a pair than {@link #afterLink} says. Once false, it stays so while other repeats
      * raise the mark.
      *
-     * @param watched whether an end may be one that {@link Profile#isWatched}
+     * @param watched whether an end may be one that {@link Profile#isWatched}, or the rules must see the link anyway
      */
     public static boolean needRules(int flags, long mark, long ts, boolean vouched, boolean watched) {
         boolean unconfirmed = (flags & CONFIRMED) == 0;

@@ -19,6 +19,8 @@ public final class Marks {
     private static final long DAY = TimeUnit.DAYS.toMillis(1);
     /** Added to the number of members if the link came as confirmed. */
     private static final int VOUCHED = 0x80;
+    /** Added to it if a later day confirms nothing. Only from the sixth edition. */
+    private static final int DAYS_ARE_NO_PROOF = 0x40;
 
     private Marks() {}
 
@@ -52,7 +54,7 @@ public final class Marks {
     public static void copyMembers(ByteReader in, int leftOut, ByteWriter out) {
         int head = in.u8();
         out.u8(head - Integer.bitCount(leftOut));
-        for (int i = 0; i < head % VOUCHED; i++) {
+        for (int i = 0; i < countIn(head); i++) {
             long member = in.varint();
             if ((leftOut >> i & 1) == 0) {
                 out.varint(member);
@@ -60,9 +62,16 @@ public final class Marks {
         }
     }
 
+    /** A slice does not know its tenant's edition, so the home tells it what a plain link proves. */
+    public static void addProof(Proof ofPlainLink, byte[] array, int membersStart) {
+        if (ofPlainLink == Proof.NONE) {
+            array[membersStart] |= DAYS_ARE_NO_PROOF;
+        }
+    }
+
     /** Passes over what {@link #writeMembers} wrote, and returns the count. */
     public static int skipMembers(ByteReader in) {
-        int count = in.u8() % VOUCHED;
+        int count = countIn(in.u8());
         for (int i = in.skipIfShortVarints(count) ? count : 0; i < count; i++) {
             in.varint();
         }
@@ -74,25 +83,25 @@ public final class Marks {
         long ts = in.zigzag();
         long members = 0;
         int head = in.u8();
-        for (int left = head % VOUCHED; left > 0; left--) {
+        for (int left = countIn(head); left > 0; left--) {
             members |= 1L << in.smallVarint();
         }
-        PackedProfile.raiseMarks(record, members, PackedProfile.findEdges(record, members), ts, head >= VOUCHED);
+        PackedProfile.raiseMarks(record, members, PackedProfile.findEdges(record, members), ts, proofIn(head));
     }
 
     /** Applies what {@link #write} wrote to a live profile. */
     public static void raise(Profile profile, ByteReader in) {
         long ts = in.zigzag();
         int head = in.u8();
-        int[] members = new int[head % VOUCHED];
+        int[] members = new int[countIn(head)];
         for (int i = 0; i < members.length; i++) {
             members[i] = in.smallVarint();
         }
-        raise(profile, members, members.length, ts, head >= VOUCHED);
+        raise(profile, members, members.length, ts, proofIn(head));
     }
 
     /** All these members must be linked to one another. */
-    public static void raise(Profile profile, int[] members, int count, long ts, boolean vouched) {
+    public static void raise(Profile profile, int[] members, int count, long ts, Proof proof) {
         Edges edges = profile.edges();
         for (int i = 0; i < count; i++) {
             if (profile.hasSeen()) {
@@ -101,10 +110,18 @@ public final class Marks {
             for (int j = i + 1; j < count; j++) {
                 int edge = edges.find(members[i], members[j]);
                 if (profile.hasHistories()) {
-                    edges.setFlags(edge, LinkFlags.afterLink(edges.flags(edge), edges.mark(edge), ts, vouched));
+                    edges.setFlags(edge, LinkFlags.afterLink(edges.flags(edge), edges.mark(edge), ts, proof));
                 }
                 edges.raiseMark(edge, ts);
             }
         }
+    }
+
+    private static int countIn(int head) {
+        return head % DAYS_ARE_NO_PROOF;
+    }
+
+    private static Proof proofIn(int head) {
+        return head >= VOUCHED ? Proof.SENDERS_WORD : head >= DAYS_ARE_NO_PROOF ? Proof.NONE : Proof.LATER_DAY;
     }
 }

@@ -164,9 +164,9 @@ public final class PackedProfile {
     }
 
     /** Whether {@link LinkFlags#needRules} holds for a pair among these members. The record must have histories. */
-    public static boolean needsRules(RecordView record, long members, long ts, boolean vouched) {
+    public static boolean needsRules(RecordView record, long members, long ts, boolean vouched, boolean allWatched) {
         int form = form(record);
-        boolean watched = (form & ProfileRecord.WATCHED) != 0;
+        boolean watched = allWatched || (form & ProfileRecord.WATCHED) != 0;
         for (int i = 0, count = watched || vouched ? edgeCount(form) : 0; i < count; i++) {
             long edge = record.word(edgeAt(i));
             if (joins(edge, members) == 1
@@ -183,14 +183,14 @@ public final class PackedProfile {
      *
      * @param edges what {@link #findEdges} gives for the members
      */
-    public static boolean raiseMarks(RecordView record, long members, int edges, long ts, boolean vouched) {
+    public static boolean raiseMarks(RecordView record, long members, int edges, long ts, Proof proof) {
         int form = form(record);
         long risen = 0;
         for (int i = edges >>> Byte.SIZE, left = countOf(edges); left > 0; i--) {
             long edge = record.word(edgeAt(i));
             if (joins(edge, members) == 1) {
                 long mark = edge >> MARK_SHIFT;
-                int flags = hasHistories(form) ? LinkFlags.afterLink(flags(edge), mark, ts, vouched) : flags(edge);
+                int flags = hasHistories(form) ? LinkFlags.afterLink(flags(edge), mark, ts, proof) : flags(edge);
                 long after = edge(low(edge), high(edge), Math.max(mark, ts), flags);
                 record.setWord(edgeAt(i), after);
                 risen |= after ^ edge;

@@ -33,7 +33,10 @@ public final class Effects {
         LINKED_AFTER_CUT,
         /** From the fifth edition, beside one of the last three: its ends were in one profile already. */
         WITHIN,
-        /** From the fifth edition, for a pair that was held or introduced until now, and for each of an unlink or a hold. */
+        /**
+         * From the fifth edition, for a pair that was held or introduced until now, and for each of an unlink or a hold.
+         * From the sixth, also for one that was {@link Was#UNCONFIRMED}.
+         */
         BEFORE,
         /** From the fifth edition, beside one that links: it introduced a login and an email. */
         INTRODUCES;

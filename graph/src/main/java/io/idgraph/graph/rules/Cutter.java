@@ -5,6 +5,7 @@ import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
+import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Edition;
@@ -26,6 +27,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The events that take links away: unlink, hold, block and part. All of an event's edges are removed first, and then each
@@ -40,6 +42,7 @@ final class Cutter {
     private final Outcomes.Builder outcomes;
     private final Splitter splitter;
     private final Steps steps;
+    private final Work work;
     private final SplitRetries retries;
     private final Watch watch;
     private final End neighbour = new End();
@@ -51,6 +54,7 @@ final class Cutter {
         profiles = decision.profiles();
         outcomes = decision.outcomes();
         steps = decision.steps();
+        work = decision.work();
         splitter = new Splitter(decision);
         retries = new SplitRetries(decision, splitter);
         watch = new Watch(decision);
@@ -94,6 +98,7 @@ final class Cutter {
     }
 
     void block(long ts) {
+        steps.repeat(isSixth() ? workspace.endCount() : 0, i -> undoIntroductionOf(workspace.end(i)));
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
             home.blocklist().block(end.identifier(), home.position(), ts);
@@ -105,17 +110,54 @@ final class Cutter {
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
+    /**
+     * While one of the two is away, the other's browsers could link for good with hers, and her return would then make the
+     * introduction final. So it has to be made again.
+     */
+    private void undoIntroductionOf(End blocked) {
+        if (!blocked.exists() || !History.is(blocked.history(), History.INTRODUCED)) {
+            return;
+        }
+        Profile profile = blocked.profile();
+        End end = new End();
+        steps.repeat(profile.members().slots(), member -> {
+            work.addEdgesSeen(1);
+            if (profile.has(member)) {
+                end.pointAtMember(blocked.draft(), member, home.edition());
+                forEachProvisionalPair(end, this::holdDuringBlock);
+            }
+        });
+    }
+
+    /** A pair of an identifier that is being blocked waits for the unblock, like one that comes during the block. */
+    private void holdDuringBlock(End a, End b) {
+        boolean isBlocked = IntStream.range(0, workspace.endCount())
+                .mapToObj(workspace::end)
+                .anyMatch(end -> end.sharesProfileWith(a) && (end.member == a.member || end.member == b.member));
+        if (isBlocked) {
+            Claim linked = Objects.requireNonNull(claims.of(a, b));
+            claims.hold(a, b, linked, linked.cutBy(home.position()).uncut());
+            removeEdge(a, b);
+        } else {
+            holdAsShared(a, b);
+        }
+    }
+
+    private void forEachProvisionalPair(End end, BiConsumer<End, End> action) {
+        IntList members = end.profile().edges().provisionalNeighbours(end.member);
+        // From the last, so that no removal moves the rest of a long list of neighbours.
+        steps.repeat(members.size(), n -> action.accept(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
+    }
+
     /** Nothing is retried, so whoever contests an introduction gains nothing by it. */
     void part() {
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
-            IntList members = end.exists() ? end.profile().edges().provisionalNeighbours(end.member) : IntList.of();
-            if (!members.isEmpty()) {
+            if (end.exists()
+                    && !end.profile().edges().provisionalNeighbours(end.member).isEmpty()) {
                 retries.noteWaiting(end.draft());
+                forEachProvisionalPair(end, this::holdAsShared);
             }
-            // From the last, so that no removal moves the rest of a long list of neighbours.
-            steps.repeat(
-                    members.size(), n -> holdAsShared(end, neighbourOf(end, members.getInt(members.size() - 1 - n))));
         });
         retries.splitAndPassOn();
         steps.once(() -> outcomes.add(Status.APPLIED));
@@ -164,7 +206,7 @@ final class Cutter {
         int person = profile.seniors().oldest(role);
         long history =
                 person == IdentifierList.ABSENT || !profile.hasHistories() ? History.BLANK : profile.history(person);
-        if (History.hasMatch(history) && History.is(history, History.HELD_EMAIL | History.LOST_EMAIL)) {
+        if (History.hasMatch(history) && (isSixth() || History.is(history, History.HELD_EMAIL | History.LOST_EMAIL))) {
             profiles.willChange(end.draft());
             profile.setHistory(person, history | History.DISTRUSTS_MATCH);
         }
@@ -181,6 +223,10 @@ final class Cutter {
 
     private boolean isFifth() {
         return home.edition().isAtLeast(Edition.FIFTH);
+    }
+
+    private boolean isSixth() {
+        return home.edition().isAtLeast(Edition.SIXTH);
     }
 
     private void cutAllLinks(End blocked) {

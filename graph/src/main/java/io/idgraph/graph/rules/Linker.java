@@ -17,6 +17,7 @@ import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.profile.Proof;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.HoldReason;
@@ -122,7 +123,7 @@ final class Linker {
         Claim after = switch (event.op()) {
             case LINK -> before == null ? linkAnew(event, a, b) : linkAgain(event, a, b, before);
             case RELEASE -> release(event, a, b, before);
-            default -> before != null && before.isHeld() ? attempt(a, b, before, before, false) : before;
+            default -> before == null ? null : retry(event, a, b, before);
         };
         if (after != null) {
             noteEffect(a, b, before, after, wasApart);
@@ -147,9 +148,20 @@ final class Linker {
             }
             noteBefore(a, b, before);
         }
+        if (before != null
+                && isConfirmedInPlace(before, after)
+                && home.edition().isAtLeast(Edition.SIXTH)) {
+            int was = Was.UNCONFIRMED.bitIf(true) | Was.DOUBTED.bitIf(before.is(LinkFlags.DOUBTED));
+            effects.noteBefore(a.place, b.place, before.isHeld() ? before.linkedUntil() : home.position(), was);
+        }
         isEffective |= before == null
                 || before.reason() != after.reason()
                 || before.is(LinkFlags.CONFIRMED) != after.is(LinkFlags.CONFIRMED);
+    }
+
+    /** Whether the pair has gained a confirmation, and is still held or still linked. */
+    private static boolean isConfirmedInPlace(Claim before, Claim after) {
+        return before.isHeld() == after.isHeld() && !before.is(LinkFlags.CONFIRMED) && after.is(LinkFlags.CONFIRMED);
     }
 
     private void noteBefore(End a, End b, @Nullable Claim held) {
@@ -183,12 +195,12 @@ final class Linker {
 
     /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */
     private Claim linkAgain(EventCursor link, End a, End b, Claim before) {
-        boolean vouched = link.is(Flags.CONFIRMED);
+        Proof proof = home.edition().proofOf(link.is(Flags.CONFIRMED));
         // A fast clock makes no later day, and nor does a new stamp.
         boolean wouldConfirm =
                 before.isHeld() && !before.is(LinkFlags.CONFIRMED) && Marks.isLaterDay(link.ts(), before.mark());
         long sureTs = link.is(Flags.UNSURE) || (wouldConfirm && isResent(link)) ? before.mark() : link.ts();
-        Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, vouched));
+        Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, proof));
         boolean isNews = link.ts() > before.mark()
                 || (claim.flags() != before.flags()
                         && link.ts() > claims.retraction(a, b, before).linksCountAbove());
@@ -202,6 +214,17 @@ final class Linker {
             watch.noteConfirmation(a, b);
         }
         return before.isHeld() ? attempt(a, b, before, claim, false) : claims.update(a, b, before, claim);
+    }
+
+    /** A revert also sends this op to take a confirmation back, which neither links nor cuts. */
+    private Claim retry(EventCursor retry, End a, End b, Claim before) {
+        RevertId id = RevertId.of(retry, home.edition());
+        if (!id.says(Was.UNCONFIRMED) || !home.edition().isAtLeast(Edition.SIXTH)) {
+            return before.isHeld() ? attempt(a, b, before, before, false) : before;
+        }
+        Claim claim = before.with(LinkFlags.CONFIRMED, false).with(LinkFlags.DOUBTED, id.says(Was.DOUBTED));
+        watch.noteConfirmation(a, b);
+        return before.isHeld() ? claims.hold(a, b, before, claim) : claims.update(a, b, before, claim);
     }
 
     private boolean isResent(EventCursor link) {
@@ -272,6 +295,9 @@ final class Linker {
         }
         watch.flagPersonBeside(a, trial.contactsHeldFrom(a, b, reason));
         watch.flagPersonBeside(b, trial.contactsHeldFrom(b, a, reason));
+        if (trial.keepsAFirstPhoneOut(reason)) {
+            watch.flag(b, b.member, History.HELD_PHONE);
+        }
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, claim) : claim.is(Claim.CUT) ? claim.block() : 0;
         return claims.hold(

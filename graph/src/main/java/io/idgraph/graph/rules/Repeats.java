@@ -12,6 +12,7 @@ import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Proof;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.RecordView;
@@ -41,6 +42,7 @@ public final class Repeats {
 
     /**
      * Whether the link is a repeat within this profile. Changes nothing, and the slice must not change between calls.
+     * A slice does not know its tenant's edition, but what is a repeat under the newest is one under all.
      *
      * @param marks if it is, gets the members whose marks rise, which may be none, from {@link Marks#writeMembers}
      */
@@ -80,7 +82,7 @@ public final class Repeats {
                 return false; // The full path can pause, and comes back here.
             }
             slice.beforeMarksChange(handle);
-            Marks.raise(live, members, link.identifierCount(), link.ts(), link.is(Flags.CONFIRMED));
+            Marks.raise(live, members, link.identifierCount(), link.ts(), proofOf(link, edition));
         }
         return true;
     }
@@ -105,7 +107,7 @@ public final class Repeats {
 
     /** Returns whether anything rose. */
     private boolean raiseInRecord(EventCursor link, Edition edition) {
-        return PackedProfile.raiseMarks(record, packedMembers, packedEdges, link.ts(), isVouched(link, edition));
+        return PackedProfile.raiseMarks(record, packedMembers, packedEdges, link.ts(), proofOf(link, edition));
     }
 
     /** Within the profile that the reader fetched last. */
@@ -124,12 +126,7 @@ public final class Repeats {
                 return false;
             }
         }
-        return allLinked(
-                Objects.requireNonNull(reader.live()),
-                link.identifierCount(),
-                link.ts(),
-                confirms(edition),
-                isVouched(link, edition));
+        return allLinked(Objects.requireNonNull(reader.live()), link, edition);
     }
 
     private boolean isRepeatInRecord(EventCursor link, Edition edition) {
@@ -150,7 +147,13 @@ public final class Repeats {
         packedMembers = found;
         packedEdges = count == 1 ? 0 : PackedProfile.findEdges(record, found);
         return PackedProfile.countOf(packedEdges) == count * (count - 1) / 2
-                && !(confirms(edition) && PackedProfile.needsRules(record, found, link.ts(), link.is(Flags.CONFIRMED)));
+                && !(confirms(edition)
+                        && PackedProfile.needsRules(
+                                record,
+                                found,
+                                link.ts(),
+                                link.is(Flags.CONFIRMED),
+                                isLoggedIfItConfirms(link, edition)));
     }
 
     /** A hash stands for its address, but an address is absent while the profile knows only its hash. */
@@ -175,7 +178,19 @@ public final class Repeats {
         return link.is(Flags.CONFIRMED) && confirms(edition);
     }
 
-    private boolean allLinked(Profile live, int count, long ts, boolean confirms, boolean vouched) {
+    private static Proof proofOf(EventCursor link, Edition edition) {
+        return edition.proofOf(isVouched(link, edition));
+    }
+
+    /** A revert can take back only what the effective log shows. */
+    private static boolean isLoggedIfItConfirms(EventCursor link, Edition edition) {
+        return link.is(Flags.CONFIRMED) && edition.isAtLeast(Edition.SIXTH);
+    }
+
+    private boolean allLinked(Profile live, EventCursor link, Edition edition) {
+        int count = link.identifierCount();
+        long ts = link.ts();
+        boolean vouched = isVouched(link, edition);
         Edges edges = live.edges();
         marksRise = false;
         for (int i = 0; i < count; i++) {
@@ -187,18 +202,20 @@ public final class Repeats {
                 }
                 int flags = edges.flags(edge);
                 // Whether an end is watched can take a walk of its links, so it is asked last.
-                if (confirms
+                if (confirms(edition)
                         && LinkFlags.needRules(flags, edges.mark(edge), ts, vouched, true)
                         && LinkFlags.needRules(
                                 flags,
                                 edges.mark(edge),
                                 ts,
                                 vouched,
-                                live.isWatched(members[i]) || live.isWatched(members[j]))) {
+                                isLoggedIfItConfirms(link, edition)
+                                        || live.isWatched(members[i])
+                                        || live.isWatched(members[j]))) {
                     return false;
                 }
                 marksRise |= edges.mark(edge) < ts
-                        || (vouched && LinkFlags.afterLink(flags, edges.mark(edge), ts, true) != flags);
+                        || (vouched && LinkFlags.afterLink(flags, edges.mark(edge), ts, Proof.SENDERS_WORD) != flags);
             }
         }
         return true;

@@ -74,6 +74,13 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
                 | (has(other, Kind.PHONE) && has(own, Kind.PHONE) ? History.HELD_PHONE : 0);
     }
 
+    /** Whether the second end, once held for this reason, is a phone that may be her own, and must not go to a giver. */
+    boolean keepsAFirstPhoneOut(HoldReason reason) {
+        return reason == HoldReason.UNCONFIRMED
+                && limits.edition().isAtLeast(Edition.SIXTH)
+                && givesALoginItsFirstPhone();
+    }
+
     /** Whether it is cut, and neither end's profile has since gained anything but uncut browsers. */
     boolean isIntact() {
         return claim.cutAt() != 0 && isIntactAt(first) && isIntactAt(second);
@@ -160,7 +167,36 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
         if (!limits.edition().isAtLeast(Edition.FIFTH)) {
             return isASecond(first) || isASecond(second);
         }
-        return bothHaveAContact() || wouldPassAHeldClaim(first, second) || wouldPassAHeldClaim(second, first);
+        return bothHaveAContact()
+                || wouldPassAHeldClaim(first, second)
+                || wouldPassAHeldClaim(second, first)
+                || (limits.edition().isAtLeast(Edition.SIXTH)
+                        && (hasNamedAnother(first, second) || hasNamedAnother(second, first) || takesAHeldPhone()));
+    }
+
+    /** Whether this end's login would gain an email or a phone in the place of one that is blocked, held or gone. */
+    private static boolean hasNamedAnother(Party own, Party other) {
+        if (!has(own, Kind.LOGIN)) {
+            return false;
+        }
+        boolean isDirect = own.kind() == Kind.LOGIN;
+        if (gainsItsFirst(Kind.EMAIL, own, other)
+                && own.person().everPaired(Kind.EMAIL) > (isDirect && other.kind() == Kind.EMAIL ? 1 : 0)
+                && !trustsAsMatch(own, other)) {
+            return true;
+        }
+        // She may have named the very phone that her email or card brings, and seen it held as shared.
+        int mayBeThese =
+                other.kind() == Kind.PHONE ? isDirect ? 1 : 0 : other.profile().count(Kind.PHONE);
+        return gainsItsFirst(Kind.PHONE, own, other) && own.person().everPaired(Kind.PHONE) > mayBeThese;
+    }
+
+    private boolean takesAHeldPhone() {
+        return givesALoginItsFirstPhone() && second.member().is(History.HELD_PHONE);
+    }
+
+    private boolean givesALoginItsFirstPhone() {
+        return second.kind() == Kind.PHONE && has(first, Kind.LOGIN) && !has(first, Kind.PHONE);
     }
 
     /** Whether it is a login's pair with an email that somebody else had first. */
@@ -189,8 +225,12 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
     }
 
     private static boolean waitsForAnother(Party own, Party other, long anyOfFlags) {
+        return own.person().is(anyOfFlags) && !trustsAsMatch(own, other);
+    }
+
+    private static boolean trustsAsMatch(Party own, Party other) {
         Member person = own.person();
-        return person.is(anyOfFlags) && (person.is(History.DISTRUSTS_MATCH) || !person.isMatchedWith(other.person()));
+        return !person.is(History.DISTRUSTS_MATCH) && person.isMatchedWith(other.person());
     }
 
     private static boolean gainsItsFirst(Kind kind, Party end, Party other) {

@@ -73,12 +73,17 @@ final class Watch {
 
     void flagPersonBeside(End end, long flags) {
         if (flags != 0) {
-            profiles.willChange(end.draft());
             Profile profile = end.profile();
             int person =
                     profile.seniors().oldest(profile.count(Kind.LOGIN) > 0 ? Seniors.Role.LOGIN : Seniors.Role.EMAIL);
-            profile.setHistory(person, profile.history(person) | flags);
+            flag(end, person, flags);
         }
+    }
+
+    /** Flags a member of this end's profile. */
+    void flag(End end, int member, long flags) {
+        profiles.willChange(end.draft());
+        end.profile().setHistory(member, end.profile().history(member) | flags);
     }
 
     void noteConfirmation(End a, End b) {

@@ -6,7 +6,9 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.EmailTrust;
 import io.idgraph.graph.rules.LocalTenant;
@@ -26,6 +28,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** However a tenant is spread, batched, moved and restarted, it ends with the very records of a one-slice tenant. */
 class EpochTest extends EpochFixture {
@@ -71,21 +75,23 @@ class EpochTest extends EpochFixture {
                 .allMatch(count -> count > SEEDS);
     }
 
-    /** Half of the tenants come from the third edition. Links are confirmed by their flag, and by coming another day. */
+    /** Half of the tenants come from the third edition. Half of those stay under the fifth for a while, where another day confirms. */
     @Test
     void confirmationsIntroductionsAndHubs() {
         int settledRepeats = 0;
         for (int seed = 0; seed < SEEDS * 2; seed++) {
             start(seed, seed % 3 == 0 ? Keys.colliding(seed, 2 + seed % 5) : new Keys(seed));
 
-            if (seed % 2 == 0) {
-                List.of(home, spread.home).forEach(each -> each.changePolicy(PolicyChange.NONE.underThirdEdition()));
-            }
+            change(
+                    seed % 2 == 0
+                            ? PolicyChange.NONE.underThirdEdition()
+                            : PolicyChange.NONE.withWeakJoins(WeakJoins.FIRST));
             OldLogs log = new OldLogs(seed, true);
             List<Event> links = new ArrayList<>();
             for (int epoch = 0; epoch < 80; epoch++) {
-                if (epoch == 20) {
-                    List.of(home, spread.home).forEach(each -> each.changePolicy(PolicyChange.upgrade(1)));
+                if (epoch == 20 || epoch == 65) {
+                    change(PolicyChange.upgrade(1)
+                            .under(epoch == 20 && seed % 4 == 0 ? Edition.FIFTH : Edition.CURRENT));
                 }
                 boolean repeats = !links.isEmpty() && random.nextBoolean();
                 List<Event> events = Stream.generate(() -> repeats ? again(links) : log.next())
@@ -108,24 +114,33 @@ class EpochTest extends EpochFixture {
         assertThat(settledRepeats).isGreaterThan(SEEDS * 10);
     }
 
-    @Test
-    void aSettledRepeatConfirmsItsPairs() {
+    private void change(PolicyChange change) {
+        List.of(home, spread.home).forEach(each -> each.changePolicy(change));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FIFTH, CONFIRMED", "SIXTH, PLAIN"})
+    void aSettledRepeatOnALaterDayConfirmsOnlyUnderTheFifthEdition(Edition edition, EmailTrust afterADay) {
         long ts = 1_700_000_000_000L;
         start(1, new Keys(1));
+        change(PolicyChange.NONE.under(edition));
         spread.spreadOver(List.of(1, 2, 3));
         submit(List.of(LocalTenant.link(ts, "login:a", "cookie:b"), LocalTenant.link(ts, "login:a", "cookie:c")));
 
+        submit(List.of(LocalTenant.flagged(Flags.CONFIRMED, ts, "login:a", "cookie:b")));
+        int settledBefore = spread.settledRepeats;
+
         submit(List.of(
-                LocalTenant.flagged(Flags.CONFIRMED, ts, "login:a", "cookie:b"),
+                LocalTenant.flagged(Flags.CONFIRMED, ts + 1, "login:a", "cookie:b"),
                 LocalTenant.link(ts + Event.AHEAD_MILLIS_MAX, "login:a", "cookie:c")));
 
-        assertThat(spread.settledRepeats).isEqualTo(2);
+        assertThat(spread.settledRepeats).isEqualTo(settledBefore + 2);
         submit(List.of(event(Op.BLOCK, 1, "login:a")));
         assertSameAsOneSlice("confirmed");
         List<EmailTrust> trust = new ArrayList<>();
         whole.walkPairs(
                 0, 10, (_, name, value) -> trust.add(Claim.hold(name, value).trust()));
-        assertThat(trust).containsExactly(EmailTrust.CONFIRMED, EmailTrust.CONFIRMED);
+        assertThat(trust).containsExactlyInAnyOrder(EmailTrust.CONFIRMED, afterADay);
     }
 
     @Test

@@ -69,6 +69,7 @@ class ManyHeldPairsTest {
 
     @Test
     void aContestIsPartedBeforeALongSearchEnds() {
+        tenant.allowIntroductions();
         tenant.apply(event(Op.UNBLOCK, "u", 0, KIOSK));
         RepairSearch search = new RepairSearch();
         assertThat(tenant.read(search::nextStep).events().events()).isEmpty();
@@ -115,6 +116,7 @@ class ManyHeldPairsTest {
     }
 
     private void overtakeASplitAfter(Event claimOfGuest) {
+        tenant.allowIntroductions();
         tenant.apply(
                 link(1, "login:a", "cookie:c"),
                 link(2, GUEST, "cookie:c"),

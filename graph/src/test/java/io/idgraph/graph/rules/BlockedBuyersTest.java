@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.PolicyChange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A block of the buyer's login or email lets no gift's recipient in. */
@@ -65,7 +68,7 @@ class BlockedBuyersTest extends BlockStory {
     }
 
     @Test
-    void thoseWhoPassThroughABlockedPlaceholderStayWhole() {
+    void thoseWhoPassThroughABlockedPlaceholderAreWholeOnceTheyConfirmTheirEmail() {
         tenant.apply(link(1, "login:guest", "email:till@example.com"));
         send(Op.BLOCK, "login:guest", "email:till@example.com");
 
@@ -73,11 +76,13 @@ class BlockedBuyersTest extends BlockStory {
                 link(2, "login:guest", FRIEND, CARD), link(2, LOGIN, "email:till@example.com"), link(3, LOGIN, EMAIL));
 
         assertThat(tenant.together(FRIEND, CARD)).isTrue();
+        assertThat(tenant.together(LOGIN, EMAIL)).isFalse();
+        tenant.apply(flagged(Flags.CONFIRMED, 4, LOGIN, EMAIL));
         assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
     }
 
     @Test
-    void aCutEmailNeedsNoConfirmationAndOneThatIsRetractedLeavesNoDoubt() {
+    void aCutEmailNeedsNoConfirmationButOneAfterARetractedOneDoes() {
         tenant.apply(link(1, LOGIN, EMAIL), link(1, "login:other", "email:till@example.com"));
         send(Op.BLOCK, EMAIL, "email:till@example.com");
         send(Op.UNBLOCK, EMAIL);
@@ -86,11 +91,14 @@ class BlockedBuyersTest extends BlockStory {
         tenant.apply(link(9, LOGIN, EMAIL), link(9, "login:other", FRIEND));
 
         assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
-        assertThat(tenant.together("login:other", FRIEND)).isTrue();
+        assertThat(tenant.together("login:other", FRIEND)).isFalse();
     }
 
-    @Test
-    void aBlockedLoginsFirstEmailAndAConfirmedOneAreRejoined() {
+    /** From the sixth edition the plain one may be a gift that came before her own. */
+    @ParameterizedTest
+    @CsvSource({"FIFTH, 3", "SIXTH, 2"})
+    void ofABlockedLoginsTwoEmailsTheConfirmedOneIsRejoined(Edition edition, int size) {
+        tenant.home.changePolicy(PolicyChange.NONE.under(edition));
         tenant.apply(link(1, LOGIN, TABLET));
         send(Op.BLOCK, LOGIN);
         tenant.apply(link(2, LOGIN, EMAIL), flagged(Flags.CONFIRMED, 3, LOGIN, "email:work@example.com"));
@@ -100,6 +108,7 @@ class BlockedBuyersTest extends BlockStory {
         send(Op.RETRY, LOGIN, EMAIL);
         send(Op.RETRY, LOGIN, "email:work@example.com");
 
-        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+        assertThat(tenant.together(LOGIN, "email:work@example.com")).isTrue();
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(size);
     }
 }

@@ -169,10 +169,8 @@ class BlockedCustomersTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "two browsers link for good while both people are away",
-            withExceptions = AssertionError.class)
     void blocksOfBothDoNotMakeAnIntroductionFinal() {
+        tenant.allowIntroductions();
         tenant.apply(link(1, LOGIN, "cookie:c"), link(1, FRIEND, "cookie:c"));
         send(Op.BLOCK, LOGIN, FRIEND);
         tenant.apply(link(2, FRIEND, "cookie:c", TABLET));
@@ -186,8 +184,8 @@ class BlockedCustomersTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "their browsers link for good while she is away", withExceptions = AssertionError.class)
     void norDoesHerBlockIfALinkThenNamesBothTheirBrowsers() {
+        tenant.allowIntroductions();
         tenant.apply(link(1, FRIEND, PHONE, "cookie:his"), link(1, LOGIN, PHONE, "cookie:hers"));
         send(Op.BLOCK, LOGIN);
         tenant.apply(link(9, "login:bob", PHONE, "cookie:hers", "cookie:his"));
@@ -199,9 +197,6 @@ class BlockedCustomersTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a blocked placeholder and then her own are the same",
-            withExceptions = AssertionError.class)
     void noGiftPassesAFirstEmailThatCameWhileItWasBlocked() {
         send(Op.BLOCK, EMAIL);
 
@@ -212,6 +207,7 @@ class BlockedCustomersTest extends BlockStory {
 
     @Test
     void sheJoinsByHerPhoneToo() {
+        tenant.allowIntroductions();
         signInWhileHerEmailIsBlocked(LOGIN);
         assertBobDoesNotGet(EMAIL);
         tenant = tenant.restoredCopy();
@@ -222,7 +218,6 @@ class BlockedCustomersTest extends BlockStory {
     }
 
     @Test
-    @ExpectedToFail(value = "her own first sign-in looks the same", withExceptions = AssertionError.class)
     void aStrangerWithTheFirstClaimDoesNotLinkByAnotherPair() {
         signInWhileHerEmailIsBlocked("login:bob");
 
@@ -269,6 +264,7 @@ class BlockedCustomersTest extends BlockStory {
 
     @Test
     void aStrangerWhoSignedInOnHerTabletStillGainsHisOwnEmail() {
+        tenant.allowIntroductions();
         tenant.apply(link(1, LOGIN, EMAIL), link(1, EMAIL, PHONE, TABLET));
         send(Op.BLOCK, EMAIL);
         tenant.apply(link(2, "login:bob", TABLET));

@@ -75,7 +75,6 @@ class IndistinguishableTest {
     }
 
     @Test
-    @ExpectedToFail(value = "looks like a customer who uses a new address twice", withExceptions = AssertionError.class)
     void aSecondGiftOnAnotherDayDoesNotJoinTheRecipient() {
         tenant.apply(link(NOW, LOGIN, EMAIL), link(NOW, LOGIN, STRANGER));
 
@@ -86,6 +85,7 @@ class IndistinguishableTest {
 
     @Test
     void aGuestLeavesALoginOnceTheirPhoneHasMetASecond() {
+        tenant.allowIntroductions();
         tenant.apply(link(NOW, STRANGER, PHONE), link(NOW, LOGIN, PHONE), link(NOW, "login:pia", PHONE));
 
         tenant.repair();

@@ -12,6 +12,7 @@ import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
@@ -59,10 +60,18 @@ public final class LocalTenant {
         this(new Keys(1), new Memory());
     }
 
+    public LocalTenant(Policy policy) {
+        this(new Keys(1), new Memory(), policy);
+    }
+
     public LocalTenant(Keys keys, Memory memory) {
+        this(keys, memory, Policy.DEFAULT);
+    }
+
+    private LocalTenant(Keys keys, Memory memory, Policy policy) {
         this.keys = keys;
         this.memory = memory;
-        home = new Home(keys, memory);
+        home = new Home(keys, memory, policy);
         slice = new Slice(keys, memory);
     }
 
@@ -93,6 +102,10 @@ public final class LocalTenant {
 
     public static PolicyChange maxProfileSize(int size) {
         return new PolicyChange(size, null, null, null, null, null);
+    }
+
+    public void allowIntroductions() {
+        home.changePolicy(PolicyChange.NONE.withWeakJoins(WeakJoins.FIRST));
     }
 
     public Decided apply(Event... events) {

@@ -88,9 +88,6 @@ class OpenRemovalIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it may return at any time, and must introduce nobody",
-            withExceptions = AssertionError.class)
     void soIsTheHashOfAnExpiredBrowser() {
         tenant.apply(link(NOW, ADA, BROWSER), event(Op.EXPIRE, "cookie", NOW + DAY, BROWSER));
 
@@ -98,7 +95,17 @@ class OpenRemovalIssuesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "it may return at any time, and must introduce nobody",
+            withExceptions = AssertionError.class)
+    void alsoWhereBrowsersMayIntroduce() {
+        tenant.allowIntroductions();
+        soIsTheHashOfAnExpiredBrowser();
+    }
+
+    @Test
     void anExpiredBrowserRemembersItsOnlyLogin() {
+        tenant.allowIntroductions();
         tenant.apply(link(NOW, "login:ann", BROWSER), event(Op.EXPIRE, "cookie", NOW + 1, BROWSER));
 
         tenant.apply(link(NOW + 2, "login:bob", BROWSER), link(NOW + 2, ADA, BROWSER));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,6 +23,7 @@ class OpenSecondContactsTest {
 
     @Test
     void anUnconfirmedSecondEmailUndoesAnIntroduction() {
+        tenant.allowIntroductions();
         String guest = "email:guest@example.com";
         tenant.apply(link(NOW, ADA, "cookie:c"), link(NOW, guest, "cookie:c"), link(NOW + 1, ADA, EMAIL, "cookie:c"));
         tenant.repair();
@@ -31,6 +33,7 @@ class OpenSecondContactsTest {
 
     @Test
     void soDoesAnUnconfirmedSecondPhone() {
+        tenant.allowIntroductions();
         String guest = "email:guest@example.com";
         tenant.apply(
                 link(NOW, ADA, "phone:+14155550101", "cookie:c"),
@@ -42,7 +45,6 @@ class OpenSecondContactsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "the fourth edition did not note the hold")
     void anEmailThatWasHeldBeforeTheUpgradeKeepsItsPlace() {
         String wrong = "email:wrong@example.com";
         tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
@@ -56,8 +58,25 @@ class OpenSecondContactsTest {
 
     @Test
     @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "each email that was another's is retried as her first")
+            value = "the fifth edition did not note what confirmed a pair",
+            withExceptions = AssertionError.class)
+    void aRecipientOfTwoGiftsFromBeforeTheUpgradeStaysOut() {
+        long later = NOW + Duration.ofDays(2).toMillis();
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FIFTH));
+        tenant.apply(
+                link(NOW, ADA, EMAIL),
+                link(NOW, "login:bob", FRIEND),
+                link(NOW, ADA, FRIEND),
+                link(later, ADA, FRIEND));
+        tenant.home.changePolicy(PolicyChange.upgrade(later));
+
+        tenant.apply(event(Op.UNLINK, "u", later, "login:bob", FRIEND));
+        tenant.repair();
+
+        assertThat(tenant.together(ADA, FRIEND)).isFalse();
+    }
+
+    @Test
     void aRecipientStaysOutWhileHerOwnEmailIsAnothersToo() {
         tenant.apply(
                 link(NOW, "login:cy", EMAIL),

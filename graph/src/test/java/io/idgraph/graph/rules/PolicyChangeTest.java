@@ -20,6 +20,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class PolicyChangeTest {
     @Test
+    void anUpgradedTenantKeepsItsIntroductions() {
+        Policy upgraded = PolicyChange.upgrade(1).applyTo(Policy.defaultOf(Edition.FIFTH));
+
+        assertThat(upgraded.edition()).isEqualTo(Edition.CURRENT);
+        assertThat(upgraded.weakJoins()).isEqualTo(WeakJoins.FIRST);
+    }
+
+    @Test
     void changesOnlyWhatItNames() {
         Map<String, Integer> limits = new HashMap<>(Map.of(" CRM", 2));
         limits.put("phone", null);
@@ -44,7 +52,7 @@ class PolicyChangeTest {
                         0,
                         0,
                         0,
-                        WeakJoins.FIRST,
+                        WeakJoins.NONE,
                         Map.of(),
                         168));
     }

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a rejoin relies on: which block a pair is due to, and that a retry is enough. */
@@ -25,35 +28,49 @@ class RejoinTest extends BlockStory {
         assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
     }
 
-    @Test
-    void anEmailThatWasTiedThroughABrowserComesBackAfterTheOther() {
-        tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
+    @ParameterizedTest
+    @EnumSource(names = {"FIFTH", "SIXTH"})
+    void anIntroducedEmailBesideAConfirmedOneComesBackOnlyUnderTheFifthEdition(Edition edition) {
+        introduceAndConfirmAnother(edition);
         send(Op.BLOCK, LOGIN);
 
         rejoin(LOGIN);
 
-        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(4);
+        assertThat(tenant.together(LOGIN, WORK)).isTrue();
+        assertThat(tenant.together(LOGIN, EMAIL)).isEqualTo(edition == Edition.FIFTH);
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(edition == Edition.FIFTH ? 4 : 3);
     }
 
-    @Test
-    void soDoesThatEmailAfterABlockOfItsOwn() {
-        tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
+    @ParameterizedTest
+    @EnumSource(names = {"FIFTH", "SIXTH"})
+    void soDoesThatEmailAfterABlockOfItsOwn(Edition edition) {
+        introduceAndConfirmAnother(edition);
         send(Op.BLOCK, EMAIL);
 
         rejoin(EMAIL);
 
-        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(4);
+        assertThat(tenant.together(LOGIN, WORK)).isTrue();
+        assertThat(tenant.together(LOGIN, EMAIL)).isEqualTo(edition == Edition.FIFTH);
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(edition == Edition.FIFTH ? 4 : 3);
     }
 
-    @Test
-    void andAfterItsPieceHasGainedACookie() {
-        tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
+    @ParameterizedTest
+    @EnumSource(names = {"FIFTH", "SIXTH"})
+    void andAfterItsPieceHasGainedACookie(Edition edition) {
+        introduceAndConfirmAnother(edition);
         send(Op.BLOCK, EMAIL);
         tenant.apply(link(4, LOGIN, "cookie:new"));
 
         rejoin(EMAIL);
 
-        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+        assertThat(tenant.together(LOGIN, EMAIL)).isEqualTo(edition == Edition.FIFTH);
+    }
+
+    /** From the sixth edition a block undoes the introduction, and a login with an email gets no new one. */
+    private void introduceAndConfirmAnother(Edition edition) {
+        tenant.home.changePolicy(PolicyChange.NONE.under(edition).withWeakJoins(WeakJoins.FIRST));
+        tenant.apply(link(1, LOGIN, TABLET), link(2, EMAIL, TABLET), flagged(Flags.CONFIRMED, 3, LOGIN, WORK));
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(4);
     }
 
     @Test

@@ -125,7 +125,21 @@ class ReplayTest {
         "5, FIRST, 2632668260"
     })
     void erasuresRepairsAndUpgradesGiveWhatTheFifthReleaseGave(int seed, Edition atFirst, long expected) {
-        assertThat(FourthEditionLog.checksum(seed, atFirst)).isEqualTo(expected);
+        assertThat(ReleasedLog.checksum(seed, atFirst, Edition.FOURTH)).isEqualTo(expected);
+    }
+
+    /** Release 0.5.1 gave these. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, FIFTH, 4236981071",
+        "2, FIFTH, 1137820460",
+        "3, FIFTH, 1894903186",
+        "4, FOURTH, 32371362",
+        "5, THIRD, 2763056409",
+        "6, FIRST, 2962851378"
+    })
+    void theFifthEditionGivesWhatItGave(int seed, Edition atFirst, long expected) {
+        assertThat(ReleasedLog.checksum(seed, atFirst, Edition.FIFTH)).isEqualTo(expected);
     }
 
     private static String anyType(int number, Random random) {

@@ -7,6 +7,8 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.ProfileView;
@@ -41,6 +43,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  * <p>Other rows set a policy field, begin the next {@code day}, {@code note} a profile's ID, or {@code expect} facts:
  * {@code L1=E1} are together, {@code L1/E1} are apart, {@code -C1} is gone, and {@code noted=E1} is where that ID
  * leads. An {@code expire} raises the horizon to the start of its day. {@code drop} erases only what it names.
+ *
+ * <p>Each table is played under the fifth edition, and under the sixth with and without introductions. One with the row
+ * {@code needs introductions} is not played without them. A row that starts with {@code 5:} or {@code 6:} is only for
+ * that edition.
  */
 class ScenarioTest {
     private static final Map<Character, String> TYPES =
@@ -48,8 +54,9 @@ class ScenarioTest {
     private static final Pattern RANGE = Pattern.compile("(\\d+)\\.\\.(\\d+)");
     private static final long DAY_MILLIS = 86_400_000;
     private static final int REPAIRS_NAMED_MAX = 4;
+    private static final String NEEDS_INTRODUCTIONS = "needs introductions";
 
-    private final LocalTenant tenant = new LocalTenant();
+    private LocalTenant tenant;
     private final Map<String, String> namesByText = new HashMap<>();
     private final List<String> ids = new ArrayList<>();
     private long now = 20_000 * DAY_MILLIS;
@@ -73,7 +80,31 @@ class ScenarioTest {
 
     @ParameterizedTest
     @MethodSource("scenarios")
-    void play(List<String> rows) {
+    void byDefault(List<String> rows) {
+        if (!rows.contains(NEEDS_INTRODUCTIONS)) {
+            play(rows, Policy.DEFAULT);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("scenarios")
+    void withIntroductions(List<String> rows) {
+        play(rows, PolicyChange.NONE.withWeakJoins(WeakJoins.FIRST).applyTo(Policy.DEFAULT));
+    }
+
+    @ParameterizedTest
+    @MethodSource("scenarios")
+    void underTheFifthEdition(List<String> rows) {
+        play(rows, Policy.defaultOf(Edition.FIFTH));
+    }
+
+    private void play(List<String> table, Policy policy) {
+        tenant = new LocalTenant(policy);
+        String otherEdition = policy.edition() == Edition.FIFTH ? "6:" : "5:";
+        List<String> rows = table.stream()
+                .filter(row -> !row.equals(NEEDS_INTRODUCTIONS) && !row.startsWith(otherEdition))
+                .map(row -> row.replaceFirst("^[56]: ", ""))
+                .toList();
         String state = "";
         for (String row : rows) {
             String[] cells = row.split("\\s*\\|\\s*", -1);

@@ -171,6 +171,7 @@ class SecondEmailTest {
 
     @Test
     void aConfirmationThatWasHeldForAnotherReasonIsKept() {
+        tenant.allowIntroductions();
         tenant.apply(link(1, "login:other", "cookie:kiosk"), link(2, SECOND, "cookie:kiosk"));
         assertThat(tenant.status(flagged(Flags.CONFIRMED, NOW, LOGIN, SECOND))).isEqualTo(Status.HELD);
         tenant = tenant.restoredCopy();

@@ -147,6 +147,7 @@ class UnknownHistoryTest {
     @Test
     void aUsedBrowserIntroducesNobodyAfterItsExpiry() {
         var shop = new LocalTenant();
+        shop.allowIntroductions();
         shop.apply(
                 link(NOW, "login:ann", "cookie:shared", "cookie:own"),
                 link(NOW, "login:bob", "cookie:shared"),

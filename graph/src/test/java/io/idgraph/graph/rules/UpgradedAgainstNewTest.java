@@ -10,6 +10,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -56,7 +57,7 @@ class UpgradedAgainstNewTest {
                     new PolicyChange(null, null, null, false, null, null).withEmails(true, edition != Edition.FIRST);
             LocalTenant upgraded = new LocalTenant();
             LocalTenant fresh = new LocalTenant();
-            fresh.home.changePolicy(policy);
+            fresh.home.changePolicy(policy.withWeakJoins(WeakJoins.FIRST));
             upgraded.home.changePolicy(
                     switch (edition) {
                         case FIRST -> policy.underFirstEdition();

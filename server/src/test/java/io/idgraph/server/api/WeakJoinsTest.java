@@ -46,13 +46,13 @@ class WeakJoinsTest {
         admin.send("PUT", tenant, BodyPublishers.ofString("{\"weak_joins\":" + value + "}"))
                 .fails(400, "malformed");
 
-        assertThat(get("").get("weak_joins").asText()).isEqualTo("first");
+        assertThat(get("").get("weak_joins").asText()).isEqualTo("none");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void repairPartsAnIntroductionAndTheLogShowsIt(int partitions) {
-        tenant = cluster.newTenant("{partitions:" + partitions + "}");
+        tenant = cluster.newTenant("{weak_joins:'first', partitions:" + partitions + "}");
         link("login:ada");
         link("email:guest@example.com");
 

@@ -183,6 +183,18 @@ class EverydayCommandsTest {
     }
 
     @Test
+    void finalizeNamesTheTenantsThatAllowIntroductions() throws IOException {
+        assertThat(SharedCluster.newTenant("a-holding", Map.of()).info().weakJoins())
+                .isEqualTo("none");
+        SharedCluster.newTenant("a-guessing", Map.of("weak_joins", "first"));
+
+        assertThat(run("upgrade finalize").succeeded().out())
+                .containsPattern("Tenants with weak_joins first: [1-9][0-9]* \\(.*a-guessing")
+                .containsPattern("idgraph tenant policy \\S+ --weak-joins none")
+                .doesNotContain("a-holding");
+    }
+
+    @Test
     void aWriteKeyLinksAndDoesNothingElse() throws IOException {
         SharedCluster.newTenant("keyed", Map.of());
         JsonNode made = run("keys create -t keyed --scope write").json();

@@ -261,7 +261,7 @@ class ImportTest {
     /** These rows are as much a customer and her own call as two colleagues. */
     @Test
     void aPhoneIntroducesItsOnlyLoginAndEmail() throws IOException {
-        Tenant tenant = SharedCluster.newTenant("only-phone", Map.of());
+        Tenant tenant = SharedCluster.newTenant("only-phone", Map.of("weak_joins", "first"));
 
         importing("only-phone", "user_id,email,phone\n,ines@example.com,+14155550141\nines,,+14155550141\n")
                 .succeeded();

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of two people that could as well be one person's. */
 @ExtendWith(SharedCluster.class)
@@ -31,9 +30,6 @@ class ImportedStrangersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "these rows could as well be a customer and her own call",
-            withExceptions = AssertionError.class)
     void soDoColleaguesWhoShareTheirOnlyPhone() throws IOException {
         assertTwoPeople(
                 "only-switchboard", "user_id,email,phone\n,ines@example.com,+14155550141\nomar,,+14155550141\n");

@@ -19,8 +19,9 @@ public record TinyScript(long seed) implements Script {
     public List<Policy> policies() {
         return List.of(
                 TinyWorld.POLICY,
-                new Policy(12, Map.of("login", 2), Set.of("device"), true),
-                new Policy(12, TinyWorld.POLICY.limits(), TinyWorld.POLICY.weakTypes(), true),
+                new Policy(12, Map.of("login", 2), Set.of("device"), true).withWeakJoins(WeakJoins.FIRST),
+                new Policy(12, TinyWorld.POLICY.limits(), TinyWorld.POLICY.weakTypes(), true)
+                        .withWeakJoins(WeakJoins.FIRST),
                 TinyWorld.POLICY.withWeakJoins(WeakJoins.ANY),
                 TinyWorld.POLICY.withWeakJoins(WeakJoins.NONE),
                 Policy.cappedAt(IDENTIFIERS),

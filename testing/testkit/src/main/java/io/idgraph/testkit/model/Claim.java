@@ -81,6 +81,10 @@ final class Claim {
                 && second.is("email");
     }
 
+    boolean givesALoginItsFirstPhone() {
+        return second.is("phone") && first.profile.count("login") > 0 && first.profile.count("phone") == 0;
+    }
+
     boolean isApart() {
         return first.profile.id != second.profile.id;
     }

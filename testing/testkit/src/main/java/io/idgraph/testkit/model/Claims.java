@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What each op does to one pair. */
 final class Claims {
-    private static final long DAY_MILLIS = 86_400_000;
     private static final long FIRST_DATE = 100_000_000_000L;
 
     /**
@@ -81,10 +80,7 @@ final class Claims {
         if (link.ts() <= claim.mark && !vouches) {
             return;
         }
-        boolean isAnotherDay = !(isResent && claim.isHeld())
-                && claim.mark >= FIRST_DATE
-                && link.ts() / DAY_MILLIS > claim.mark / DAY_MILLIS;
-        if (!claim.confirmed && (vouches || isAnotherDay)) {
+        if (!claim.confirmed && vouches) {
             claim.confirmed = true;
             repair.suspect(claim);
         }
@@ -115,9 +111,13 @@ final class Claims {
         }
     }
 
-    void retry(Pair keys) {
+    void retry(Pair keys, Event retry) {
         Claim claim = find(keys);
-        if (claim != null && claim.isHeld()) {
+        if (claim != null && retry.saysItWas("unconfirmed")) {
+            claim.confirmed = false;
+            claim.doubted = retry.saysItWas("doubted");
+            repair.suspect(claim);
+        } else if (claim != null && claim.isHeld()) {
             attempt(claim, false);
         }
     }
@@ -193,6 +193,7 @@ final class Claims {
                 Objects.requireNonNull(end.profile.oldestEmail).heldContacts.add("login");
             }
         }
+        claim.second.heldAsAFirstPhone |= reason == HoldReason.UNCONFIRMED && claim.givesALoginItsFirstPhone();
         claim.reason = reason;
         claim.deferred |= reason == HoldReason.BLOCKED;
         claim.provisional &= claim.intact;

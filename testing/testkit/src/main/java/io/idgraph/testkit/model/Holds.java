@@ -76,7 +76,28 @@ record Holds(Policy policy) {
     }
 
     private boolean bringsASecond(Claim claim) {
-        return bothHaveAContact(claim) || claim.ends().stream().anyMatch(end -> passesAHeldClaim(end, claim));
+        return bothHaveAContact(claim)
+                || (claim.givesALoginItsFirstPhone() && claim.second.heldAsAFirstPhone)
+                || claim.ends().stream().anyMatch(end -> passesAHeldClaim(end, claim) || hasNamedAnother(end, claim));
+    }
+
+    /** Whether this end's login would gain its only email or phone, though it has named a different one. */
+    private static boolean hasNamedAnother(Member end, Claim claim) {
+        Member login = end.profile.oldestLogin;
+        Member far = claim.otherThan(end);
+        return login != null
+                && Stream.of("email", "phone")
+                        .filter(kind -> end.profile.count(kind) == 0 && far.profile.count(kind) > 0)
+                        .filter(kind -> kind.equals("phone") || !login.trustsAsMatch(personOf(far.profile)))
+                        .anyMatch(kind -> login.everPairedWith(kind) > mayHaveNamed(end, far, kind));
+    }
+
+    /** How many of the far profile's emails or phones may be among those that the login has named. */
+    private static int mayHaveNamed(Member end, Member far, String kind) {
+        if (far.is(kind)) {
+            return end.is("login") ? 1 : 0;
+        }
+        return kind.equals("phone") ? far.profile.count(kind) : 0;
     }
 
     private boolean bothHaveAContact(Claim claim) {

@@ -56,6 +56,7 @@ final class Member {
 
     boolean introduced;
     boolean contested;
+    boolean heldAsAFirstPhone;
 
     private boolean distrustsMatch;
 
@@ -103,8 +104,7 @@ final class Member {
     }
 
     void distrustMatch() {
-        distrustsMatch |= match != null
-                && (heldContacts.contains("email") || heldContacts.contains("login") || !lostContacts.isEmpty());
+        distrustsMatch |= match != null;
     }
 
     void trustMatch() {

@@ -358,7 +358,7 @@ public final class Model {
             switch (event.op()) {
                 case LINK -> claims.link(pair, event, named.getFirst());
                 case RELEASE -> claims.release(pair, event.ts());
-                default -> claims.retry(pair);
+                default -> claims.retry(pair, event);
             }
         }
         profiles.settleIds(named);
@@ -402,8 +402,19 @@ public final class Model {
 
     private Outcome block(Event event) {
         event.identifiers().forEach(each -> blocks.add(spellings.key(each), listedAs(each), event.ts()));
-        List<Claim> links = linksOf(event).toList();
-        claims.cut(links);
+        List<Claim> provisional = stored(event)
+                .filter(member -> member.introduced)
+                .flatMap(member -> member.profile.all.stream())
+                .flatMap(member -> member.links().stream())
+                .filter(link -> link.provisional)
+                .distinct()
+                .toList();
+        List<Claim> cut =
+                linksOf(event).filter(link -> !provisional.contains(link)).toList();
+        provisional.forEach(
+                link -> claims.hold(link, blocks.hasAnEndOf(link) ? HoldReason.BLOCKED : HoldReason.SHARED));
+        claims.cut(cut);
+        List<Claim> links = Stream.concat(provisional.stream(), cut.stream()).toList();
         repair.noteSplit(profiles.disconnect(links), position);
         return Outcome.of(Status.APPLIED);
     }

@@ -18,7 +18,7 @@ public record Policy(
 
     /** With a new tenant's rules for emails and weak pairs. */
     public Policy(int maxProfileSize, Map<String, Integer> limits, Set<String> weakTypes, boolean autoRepair) {
-        this(maxProfileSize, limits, weakTypes, autoRepair, true, true, WeakJoins.FIRST);
+        this(maxProfileSize, limits, weakTypes, autoRepair, true, true, WeakJoins.NONE);
     }
 
     /** Plain connected components under a cap: no type limits, no weak types, no repair. */

@@ -124,6 +124,10 @@ public final class Households {
             List<String> named = pick(links).identifiers();
             boolean isOne = named.size() < 2 || named.contains(Identifiers.hashed(named.getFirst()));
             Event decision = event(op, random.nextInt(4) == 0 || isOne ? anyOf(2) : named);
+            if (op == Op.RETRY && sent.size() % 3 == 0) {
+                String id = "revert-" + sent.size() + (sent.size() % 2 == 0 ? "-doubted" : "") + "-unconfirmed";
+                return decision.with(id, decision.identifiers());
+            }
             return op == Op.UNLINK ? sometimesOfARevert(decision) : decision;
         }
         return dice < 199 ? event(Op.PART, anyOf(random.nextInt(1, 3))) : crowd();

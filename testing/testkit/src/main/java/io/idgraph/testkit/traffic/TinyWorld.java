@@ -4,6 +4,7 @@ import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Identifiers;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Policy;
+import io.idgraph.testkit.model.WeakJoins;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,9 @@ import java.util.stream.LongStream;
  */
 public final class TinyWorld {
     /** Limits low enough that every reason but {@code edge_limit} comes up all the time. */
-    public static final Policy POLICY =
-            new Policy(7, Map.of("login", 1, "email", 2), Set.of("phone", "device", "cookie"), false);
+    public static final Policy POLICY = new Policy(
+                    7, Map.of("login", 1, "email", 2), Set.of("phone", "device", "cookie"), false)
+            .withWeakJoins(WeakJoins.FIRST);
 
     private static final List<String> TYPES = List.of(
             "login",

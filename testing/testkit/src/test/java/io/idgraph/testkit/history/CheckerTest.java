@@ -13,6 +13,7 @@ import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
 import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.model.Status;
+import io.idgraph.testkit.model.WeakJoins;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,7 @@ class CheckerTest {
 
     @BeforeEach
     void twoProfilesAreSeenAndMerged() {
-        history.addLog(List.of(new LogEntry(1, Policy.DEFAULT)));
+        history.addLog(List.of(new LogEntry(1, Policy.DEFAULT.withWeakJoins(WeakJoins.FIRST))));
         save(2, link(1, A), Status.APPLIED);
         save(3, link(1, C), Status.APPLIED);
         resolve(Read.LATEST, 3, A, A_ALONE);

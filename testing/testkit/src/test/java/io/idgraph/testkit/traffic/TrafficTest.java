@@ -8,8 +8,10 @@ import io.idgraph.testkit.model.HoldReason;
 import io.idgraph.testkit.model.Model;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Outcome;
+import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.model.Profile;
 import io.idgraph.testkit.model.Status;
+import io.idgraph.testkit.model.WeakJoins;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -41,6 +43,7 @@ class TrafficTest {
 
     @Test
     void aBackfillBringsFiveIdentifiersAPersonAndRepeatsNothing() {
+        model.apply(++position, Policy.DEFAULT.withWeakJoins(WeakJoins.FIRST));
         List<Event> events = backfill();
         assertThat(new HashSet<>(events.stream().map(Event::identifiers).toList()))
                 .hasSameSizeAs(events);
@@ -53,6 +56,15 @@ class TrafficTest {
         assertThat(accuracy.people()).isEqualTo(PEOPLE);
         assertThat(accuracy.wronglyMerged()).isBetween(1L, PEOPLE / 100L);
         assertThat(accuracy.split()).isPositive();
+    }
+
+    @Test
+    void withoutIntroductionsItMergesNobody() {
+        backfill();
+
+        Accuracy accuracy = Accuracy.of(
+                tenant, model.profiles().stream().map(Profile::members).toList());
+        assertThat(accuracy.wronglyMerged()).isZero();
     }
 
     @Test

@@ -15,15 +15,17 @@ import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32;
 
-/** A random log with every op of release 0.5.0, redeliveries and repairs. It uses only what that release had. */
-final class FourthEditionLog {
+/** A random log with every op of release 0.5.0 or 0.5.1, redeliveries and repairs. It uses only what they had. */
+final class ReleasedLog {
     private static final int STEPS = 12_000;
     private static final int UPGRADE_STEP = 400;
     private static final int[] ERASURE_FLAGS = {Flags.NONE, Flags.IF_ONE_PERSON, Flags.ONLY_NAMED, Flags.SUPPRESS};
+    private static final List<String> WORDS =
+            List.of("", "-doubted", "-deferred", "-introduced", "-first", "-unconfirmed");
 
-    private FourthEditionLog() {}
+    private ReleasedLog() {}
 
-    static long checksum(int seed, Edition atFirst) {
+    static long checksum(int seed, Edition atFirst, Edition later) {
         Random random = new Random(seed);
         LocalTenant tenant = new LocalTenant();
         tenant.home.replacePolicy(Policy.defaultOf(atFirst));
@@ -34,21 +36,9 @@ final class FourthEditionLog {
             Event event = log.next();
             if (step == UPGRADE_STEP) {
                 tenant.home.changePolicy(new PolicyChange(
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        Edition.FOURTH,
-                        event.ts(),
-                        null,
-                        null,
-                        null,
-                        null));
+                        null, null, null, null, null, null, null, null, later, event.ts(), null, null, null, null));
             }
+            event = later == Edition.FIFTH && step > UPGRADE_STEP ? withFifthsForms(event, step, random) : event;
             sent.add(step < UPGRADE_STEP ? event : varied(event, sent, random));
             Decided decided = tenant.apply(sent.getLast());
             sum.update(decided.changes());
@@ -62,6 +52,25 @@ final class FourthEditionLog {
         sum.update(tenant.state().toString().getBytes(UTF_8));
         tenant.close();
         return sum.getValue();
+    }
+
+    private static Event withFifthsForms(Event event, int step, Random random) {
+        String word = WORDS.get(random.nextInt(WORDS.size()));
+        return switch (event.op()) {
+            case UNLINK ->
+                new Event(
+                        Op.UNLINK,
+                        "revert-" + (step % 2 == 0 ? "new-" : "") + step + word,
+                        event.ts(),
+                        event.identifiers());
+            case RETRY ->
+                new Event(
+                        step % 3 == 0 ? Op.HOLD : Op.RETRY,
+                        "revert-weld-" + step + word,
+                        event.ts(),
+                        event.identifiers());
+            default -> event;
+        };
     }
 
     private static Event varied(Event event, List<Event> sent, Random random) {
