@@ -15,3 +15,5 @@
 - **Rejected:** an entry that marks a revert as finished. The manual has users lift blocks and run it again, and that run has work to do.
 - **Cost:** the command keeps a position for each link that a suspected profile has gained since the range began.
 - **Tests:** `aSecondRunAfterAnUnlinkJudgesNothingAnew` and the next fail without it. `aWeldThatSomebodyHasUnlinkedExcusesNoOther` guards the other side.
+
+**Settled later.** The sixth edition [takes the confirmations back](revert-keeps-the-ranges-confirmations.md).

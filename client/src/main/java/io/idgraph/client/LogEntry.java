@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param wereCut those of {@code wereHeld} that had been linked until a block cut them
  * @param within those of {@code linked} whose ends were in one profile already. Empty before the fifth edition of the rules
  * @param introductions those of {@code linked} that introduced a login and an email. The same holds
- * @param before for those of {@code linked} that were held or introduced, and each pair of an unlink or a hold. The same holds
+ * @param before for those of {@code linked} that were held or introduced, and each pair of an unlink or a hold. The same holds.
+ *     From the sixth edition, also for a pair that it confirmed without linking it
  */
 public record LogEntry(
         long position,
@@ -66,7 +67,7 @@ public record LogEntry(
      * What a pair was until the entry.
      *
      * @param linkedUntil the position that ended its link, or 0 if it had none since it was last retracted
-     * @param was any of {@code doubted}, {@code deferred} and {@code introduced}
+     * @param was any of {@code doubted}, {@code deferred}, {@code introduced} and {@code unconfirmed}
      */
     public record Before(List<String> pair, long linkedUntil, List<String> was) {}
 

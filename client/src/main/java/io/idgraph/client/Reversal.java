@@ -43,7 +43,7 @@ public final class Reversal {
     private final Set<List<String>> rejudged = new LinkedHashSet<>();
     private final Set<List<String>> doubts;
     private boolean takesHolds = true;
-    private boolean isComplete = true;
+    private boolean isComplete;
     private int restored;
     private long stillConnected;
 
@@ -51,6 +51,7 @@ public final class Reversal {
         this.plan = plan;
         this.graph = graph;
         doubts = new LinkedHashSet<>(plan.doubts());
+        isComplete = inRequests(plan.withdrawals(), graph::send).stream().allMatch(Result::isSaved);
         results = inRequests(plan.unlinks(), graph::send);
     }
 

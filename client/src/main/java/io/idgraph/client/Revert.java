@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The unlinks that undo a range of a tenant's log. Planning them reads the log and changes nothing. */
 public final class Revert {
@@ -20,6 +21,8 @@ public final class Revert {
     private static final String ID_OF_NEW = ID + "new-";
 
     static final String ID_OF_WELD = ID + "weld-";
+
+    private static final String UNCONFIRMED = "unconfirmed";
 
     private static final Pattern ANY_ID =
             Pattern.compile("(" + ID + "|" + ID_OF_NEW + "|" + ID_OF_WELD + ")[0-9]+(-[a-z]+)*");
@@ -35,6 +38,13 @@ public final class Revert {
             return (ID + position).equals(entry.id())
                     ? new Wrong(pair, since, position, isLinked, false, List.of())
                     : this;
+        }
+    }
+
+    /** What a pair was until the range confirmed it at this position. */
+    private record Confirmation(LogEntry.Before before, long position) {
+        Event withdrawal() {
+            return new Event("retry", idWith(ID + position, before.was()), null, before.pair());
         }
     }
 
@@ -56,6 +66,9 @@ public final class Revert {
     private final Set<List<String>> unlinkedBlindly = new HashSet<>();
     /** Linked or held since, and perhaps linked when the range began. */
     private final Set<List<String>> unclear = new HashSet<>();
+
+    /** Confirmed in the range while they stayed held or linked. */
+    private final Map<List<String>, Confirmation> confirmations = new LinkedHashMap<>();
 
     private final Map<List<String>, Event> restorations = new LinkedHashMap<>();
     private final Set<List<String>> spared = new HashSet<>();
@@ -112,6 +125,17 @@ public final class Revert {
         return wrong.values().stream()
                 .sorted(Comparator.comparing(Wrong::isLinked).thenComparingLong(each -> -each.position()))
                 .map(Wrong::unlink)
+                .toList();
+    }
+
+    /**
+     * The events that take back what the range confirmed of older pairs. They go before the unlinks, whose splits would
+     * let such a pair link. Sending one twice changes nothing.
+     */
+    public List<Event> withdrawals() {
+        return confirmations.entrySet().stream()
+                .filter(each -> !wrong.containsKey(each.getKey()))
+                .map(each -> each.getValue().withdrawal())
                 .toList();
     }
 
@@ -218,7 +242,29 @@ public final class Revert {
                 retract(entry, pair, false);
             }
         }
+        takeConfirmations(entry, isReverted);
         earlierLinks.follow(entry);
+    }
+
+    private void takeConfirmations(LogEntry entry, boolean isReverted) {
+        for (LogEntry.Before before : isReverted ? entry.before() : List.<LogEntry.Before>of()) {
+            if (before.was().contains(UNCONFIRMED)) {
+                confirmations.putIfAbsent(names.of(before.pair()), new Confirmation(before, entry.position()));
+            }
+        }
+        boolean isWithdrawal =
+                hasSent(entry) && Objects.requireNonNull(entry.id()).endsWith(UNCONFIRMED);
+        if (isWithdrawal || (!isReverted && List.of("release", "unlink").contains(entry.op()))) {
+            names.ofAllPairs(entry).forEach(confirmations::remove);
+        }
+    }
+
+    /** Whether a held pair may owe this link to the range's confirmation. */
+    private boolean linksByConfirmation(LogEntry entry, List<String> pair, long linkedUntil) {
+        return confirmations.containsKey(names.of(pair))
+                && linkedUntil == 0
+                && !entry.op().equals("release")
+                && !wasLinked(names.of(pair));
     }
 
     private void takeBlock(LogEntry entry, boolean isInRange) {
@@ -236,6 +282,10 @@ public final class Revert {
         }
         noteEndOfLink(name, until);
         restorations.remove(name);
+        if (linksByConfirmation(entry, pair, until)) {
+            retract(entry, pair, true);
+            return;
+        }
         if (!isInRange || !isOfKey) {
             if (older.contains(name) ? !isOfKey && entry.keyId() != null : isInRange) {
                 linkedByOthers.add(name);
@@ -309,6 +359,10 @@ public final class Revert {
         List<String> was = before != null && (before.isLinked() || !before.was().isEmpty())
                 ? before.was()
                 : entry.stateOf(pair).map(LogEntry.Before::was).orElse(List.of());
+        Confirmation confirmation = confirmations.remove(name);
+        if (confirmation != null && confirmation.before().was().contains("doubted") && !was.contains("doubted")) {
+            was = Stream.concat(Stream.of("doubted"), was.stream()).toList();
+        }
         wrong.put(name, new Wrong(pair, since, entry.position(), isLinked, isNew, was));
     }
 

@@ -10,6 +10,7 @@ import io.idgraph.client.Reversal;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.WeakJoins;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -18,7 +19,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Any range of links is reverted, whole or in pieces, beside repair and a good sender, by a command that may be killed. */
 class RevertPropertyTest {
@@ -38,14 +40,14 @@ class RevertPropertyTest {
     private SplittableRandom random;
     private RevertedGraph graph;
     private List<List<String>> held = List.of();
-    private boolean leavesConfirmation;
 
-    @Test
-    void theEarlierGroupsReturn() {
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "FIRST"})
+    void theEarlierGroupsReturn(WeakJoins joins) {
         int exact = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             random = new SplittableRandom(seed);
-            try (var opened = new RevertedGraph(Edition.CURRENT)) {
+            try (var opened = new RevertedGraph(Edition.CURRENT, joins)) {
                 graph = opened;
                 exact += checkStory(seed) ? 1 : 0;
             }
@@ -53,10 +55,9 @@ class RevertPropertyTest {
         assertThat(exact).isGreaterThan(SEEDS / 2);
     }
 
-    /** Returns whether the range had no part, and confirmed no older pair without linking it. A revert leaves both in force. */
+    /** Returns whether the range had no part, which a revert leaves in force. */
     private boolean checkStory(int seed) {
         makePast();
-        leavesConfirmation = false;
         Set<Set<String>> groups = whoIsTogether();
         Set<Set<String>> staying = graph.linksOf(ALL);
         Set<Set<String>> known = new HashSet<>(staying);
@@ -83,10 +84,8 @@ class RevertPropertyTest {
 
         assertThat(graph.linksOf(ALL)).as(() -> story(seed, pieces)).isSubsetOf(known);
         assertThat(staying).as(() -> story(seed, pieces)).isSubsetOf(graph.linksOf(ALL));
-        boolean isExact = !leavesConfirmation
-                && graph.page(before, Integer.MAX_VALUE).stream()
-                        .map(LogEntry::op)
-                        .noneMatch("part"::equals);
+        boolean isExact =
+                graph.page(before, Integer.MAX_VALUE).stream().map(LogEntry::op).noneMatch("part"::equals);
         if (isExact) {
             assertThat(whoIsTogether()).as(() -> story(seed, pieces)).isEqualTo(groups);
         }
@@ -139,13 +138,7 @@ class RevertPropertyTest {
     private void linkAny(int key) {
         String[] named = any(random.nextInt(4) == 0 ? 3 : 2);
         if (random.nextInt(4) == 0) {
-            long position = graph.confirm(key, named);
-            List<List<String>> linked = graph.page(position - 1, 1).stream()
-                    .filter(entry -> entry.position() == position)
-                    .flatMap(entry -> entry.linked().stream())
-                    .toList();
-            leavesConfirmation |=
-                    held.stream().anyMatch(pair -> List.of(named).containsAll(pair) && !linked.contains(pair));
+            graph.confirm(key, named);
         } else {
             graph.link(key, named);
         }

@@ -21,7 +21,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a family's phone and then her own are the same", withExceptions = AssertionError.class)
     void norThatOfSuchAPhone() {
         checkGiftAfterTheLossOf(PHONE, "phone:+14158672002");
     }
@@ -83,9 +82,9 @@ class RevertRetriesTest extends RevertStory {
         assertThat(graph.together(ADA, HERS)).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "a revert takes no confirmation back", withExceptions = AssertionError.class)
-    void friendsWhomOnlyALimitHeldStayOut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void friendsWhomOnlyALimitHeldStayOut(boolean confirms) {
         List<String> friends = IntStream.range(0, 8)
                 .mapToObj("email:friend%d@gmail.com"::formatted)
                 .toList();
@@ -93,11 +92,71 @@ class RevertRetriesTest extends RevertStory {
         friends.forEach(friend -> graph.link(GOOD, ADA, friend));
         graph.letADayPass();
         long from = graph.position() + 1;
-        friends.forEach(friend -> graph.link(BAD, ADA, friend));
+        for (String friend : friends) {
+            var _ = confirms ? graph.confirm(BAD, ADA, friend) : graph.link(BAD, ADA, friend);
+        }
+
+        revertFrom(from);
+        assertThat(friends).noneMatch(friend -> graph.together(ADA, friend));
+
+        friends.forEach(friend -> graph.link(GOOD, ADA, friend));
+        assertThat(friends).noneMatch(friend -> graph.together(ADA, friend));
+    }
+
+    @Test
+    void soDoesOneWhoJoinedOnTheRangesWordOnceThereWasRoom() {
+        long from = confirmAGiftThatIsAnothers();
+        graph.decide(GOOD, Op.UNLINK, BOB, EVE);
+        assertThat(graph.together(ADA, EVE)).isTrue();
+
+        revertFrom(from);
+        graph.link(GOOD, ADA, EVE);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void aSecondRunLeavesALaterConfirmationAlone() {
+        long from = confirmAGiftThatIsAnothers();
+        revertFrom(from);
+        graph.decide(GOOD, Op.UNLINK, BOB, EVE);
+        assertThat(graph.together(ADA, EVE)).isFalse();
+        graph.confirm(GOOD, ADA, EVE);
 
         revertFrom(from);
 
-        assertThat(friends).noneMatch(friend -> graph.together(ADA, friend));
+        assertThat(graph.together(ADA, EVE)).isTrue();
+    }
+
+    private long confirmAGiftThatIsAnothers() {
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, BOB, EVE);
+        graph.link(GOOD, ADA, EVE);
+        return graph.confirm(BAD, ADA, EVE);
+    }
+
+    @Test
+    void anOlderLinkStaysThoughItsConfirmationGoes() {
+        graph.link(GOOD, ADA, HERS);
+
+        revertFrom(graph.confirm(BAD, ADA, HERS));
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+        IntStream.range(0, 20).forEach(i -> graph.link(GOOD, ADA, "email:customer%d@gmail.com".formatted(i)));
+        assertThat(graph.together(ADA, HERS)).as("a till that is not spared").isFalse();
+    }
+
+    @Test
+    void aNewWeldLosesTheRangesConfirmationToo() {
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, EVE, "card:1");
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, "card:1");
+        graph.confirm(BAD, ADA, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
     }
 
     @Test
@@ -108,7 +167,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a revert takes no confirmation back", withExceptions = AssertionError.class)
     void andOneThatTheRangeConfirmedInsideItsWrongMerge() {
         long from = weldAFriend();
         graph.confirm(BAD, HERS, EVE);
@@ -258,7 +316,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "her own pair stays held, so the card links", withExceptions = AssertionError.class)
     void aLaterGiftDoesNotLeaveHerEmailWithAnotherHolderOfHerCard() {
         graph.link(GOOD, BOB, "card:1");
         long from = graph.link(BAD, BOB, HERS);

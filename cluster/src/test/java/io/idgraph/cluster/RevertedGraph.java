@@ -19,6 +19,7 @@ import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.ReadResponder;
@@ -63,8 +64,13 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     private final List<io.idgraph.client.LogEntry> log = new ArrayList<>();
     private long now = 1_767_225_600_000L;
 
+    /** With introductions, which give a revert the most to undo. */
     RevertedGraph(Edition edition) {
-        home = new Home(keys, memory, Policy.defaultOf(edition));
+        this(edition, WeakJoins.FIRST);
+    }
+
+    RevertedGraph(Edition edition, WeakJoins joins) {
+        home = new Home(keys, memory, PolicyChange.NONE.withWeakJoins(joins).applyTo(Policy.defaultOf(edition)));
     }
 
     void upgrade() {

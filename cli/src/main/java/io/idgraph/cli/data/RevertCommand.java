@@ -53,6 +53,10 @@ public final class RevertCommand extends TenantScoped {
         if (revert.sparedPairs() > 0) {
             terminal.remark(revert.sparedPairs() + " pairs are not retracted, since the range only linked them again.");
         }
+        if (!revert.withdrawals().isEmpty()) {
+            terminal.remark(
+                    revert.withdrawals().size() + " older pairs lose the confirmation that the range gave them.");
+        }
         if (!revert.blocked().isEmpty()) {
             terminal.remark(
                     "Blocks are not reverted. If you lift one, run this command again. These came with the range: "
@@ -63,7 +67,8 @@ public final class RevertCommand extends TenantScoped {
     }
 
     private int print(Revert revert, String pairs) {
-        Stream.concat(revert.unlinks().stream(), revert.restorations().stream())
+        Stream.of(revert.withdrawals(), revert.unlinks(), revert.restorations())
+                .flatMap(List::stream)
                 .forEach(event -> terminal.out().println(new String(EventJson.of(event), StandardCharsets.UTF_8)));
         nameDoubts(revert.doubts());
         terminal.remark("Would retract " + pairs + ".");
