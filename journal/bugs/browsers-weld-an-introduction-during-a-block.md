@@ -5,3 +5,5 @@
 - **Cause,** as read in the code: `Trial` holds a contested pair inside a profile only if both the login and the email are there. During the block `C0 C1` links as final.
 - **No fix was tried,** as it came after the round's last change to the product.
 - **Test:** `BlockedCustomersTest.norDoesHerBlockIfALinkThenNamesBothTheirBrowsers` is expected to fail.
+
+**Settled later.** [The sixth edition](../sixth-edition.md) has a block undo the introduction, and both tests pass.

@@ -8,6 +8,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.testkit.people.Habits;
 import io.idgraph.testkit.people.Score;
 import io.idgraph.testkit.people.ShopYear;
@@ -21,38 +22,59 @@ class RightPeopleTest {
     private static final int PEOPLE = 5000;
     private static final int SEEDS_IN_TABLE = 10;
     private static final PolicyChange FIRST_RULES = PolicyChange.NONE.underFirstEdition();
-
     private static final PolicyChange FOURTH_RULES = PolicyChange.NONE.under(Edition.FOURTH);
+    private static final PolicyChange FIFTH_RULES = PolicyChange.NONE.under(Edition.FIFTH);
+    private static final PolicyChange INTRODUCTIONS = PolicyChange.NONE.withWeakJoins(WeakJoins.FIRST);
 
-    /** What 0.4.0 scored with the same seed. */
-    private static final Score THIRD_EDITION = new Score(0.021, 6.638, 0.042);
+    /** What the sixth edition scored with the same seed when it was made. */
+    private static final double SPLIT = 15.567;
 
     @Test
-    void theDefaultPolicyKeepsStrangersApartAndPeopleWhole() {
+    void theDefaultPolicyKeepsStrangersApart() {
         Score now = score(1, Habits.TYPICAL, PolicyChange.NONE);
-        Score before = score(1, Habits.TYPICAL, FIRST_RULES);
         Long firstSeed = Long.getLong("idgraph.firstSeed");
         if (firstSeed != null) {
             printTable(firstSeed);
         }
 
-        assertThat(now.merged()).isLessThanOrEqualTo(THIRD_EDITION.merged());
-        assertThat(now.split()).isLessThanOrEqualTo(THIRD_EDITION.split() + 0.5);
-        assertThat(now.wrongPhone()).isLessThanOrEqualTo(THIRD_EDITION.wrongPhone());
-        assertThat(now.merged())
+        assertThat(now.merged()).isZero();
+        assertThat(now.split()).isLessThanOrEqualTo(SPLIT + 0.5);
+        assertThat(now.wrongPhone())
+                .isLessThanOrEqualTo(score(1, Habits.TYPICAL, FIFTH_RULES).wrongPhone());
+    }
+
+    @Test
+    void introductionsAndLaterDaysEachMergeStrangers() {
+        assertThat(score(1, Habits.HARSH, PolicyChange.NONE).merged()).isZero();
+        assertThat(score(1, Habits.HARSH, INTRODUCTIONS).merged()).isPositive();
+        assertThat(score(1, Habits.HARSH, FIFTH_RULES.withWeakJoins(WeakJoins.NONE))
+                        .merged())
+                .isPositive();
+    }
+
+    @Test
+    void theFifthEditionDoesNoWorseThanEarlierOnes() {
+        Score fifth = score(1, Habits.TYPICAL, FIFTH_RULES);
+        Score third = score(1, Habits.TYPICAL, PolicyChange.NONE.underThirdEdition());
+        Score first = score(1, Habits.TYPICAL, FIRST_RULES);
+
+        assertThat(fifth.merged()).isLessThanOrEqualTo(third.merged());
+        assertThat(fifth.split()).isLessThanOrEqualTo(third.split() + 0.5);
+        assertThat(fifth.wrongPhone()).isLessThanOrEqualTo(third.wrongPhone());
+        assertThat(fifth.merged())
                 .isLessThanOrEqualTo(score(1, Habits.TYPICAL, FOURTH_RULES).merged());
-        assertThat(before.merged()).isGreaterThan(3);
-        assertThat(before.split()).isGreaterThan(1.5 * now.split());
+        assertThat(first.merged()).isGreaterThan(3);
+        assertThat(first.split()).isGreaterThan(1.5 * fifth.split());
     }
 
     private static void printTable(long firstSeed) {
         for (Habits habits : List.of(Habits.TYPICAL, Habits.HARSH)) {
             printRow("first rules", firstSeed, habits, FIRST_RULES);
-            printRow("fourth edition", firstSeed, habits, FOURTH_RULES);
-            printRow("neither", firstSeed, habits, PolicyChange.NONE.withEmails(false, false));
-            printRow("confirm_emails", firstSeed, habits, PolicyChange.NONE.withEmails(true, false));
-            printRow("hashed_emails", firstSeed, habits, PolicyChange.NONE.withEmails(false, true));
-            printRow("both", firstSeed, habits, PolicyChange.NONE);
+            printRow("fifth edition", firstSeed, habits, FIFTH_RULES);
+            printRow("no confirm_emails", firstSeed, habits, PolicyChange.NONE.withEmails(false, true));
+            printRow("no hashed_emails", firstSeed, habits, PolicyChange.NONE.withEmails(true, false));
+            printRow("weak_joins first", firstSeed, habits, INTRODUCTIONS);
+            printRow("default", firstSeed, habits, PolicyChange.NONE);
         }
     }
 

@@ -24,6 +24,7 @@ public final class ShopYear {
     private static final double EMAIL_WITH_LOGIN = 0.5;
     private static final double ON_TABLET = 0.25;
     private static final double COOKIE_CLEARED = 0.08;
+    private static final double MORE_GIFTS_TO_A_FAVOURITE = 5;
 
     /** Of friends, those who are the shop's customers too. */
     private static final double FRIENDS_WHO_SHOP = 0.3;
@@ -52,6 +53,7 @@ public final class ShopYear {
                 phoneOwners.put(shopper.phone, number);
             }
         }
+        shoppers.forEach(shopper -> shopper.favourite = happens(habits.favourites()) ? friendOf(shopper) : null);
     }
 
     public int people() {
@@ -93,26 +95,36 @@ public final class ShopYear {
             shopper.getsNewsletter = true;
         }
         if (day == shopper.signUpDay || second || day == shopper.emailChangeDay) {
-            link(shopper.login, owned(shopper.email, shopper), shopper.phone, browserOf(shopper));
+            link(shopper.login, besideLogin(shopper, owned(shopper.email, shopper)), shopper.phone, browserOf(shopper));
         }
     }
 
     private void visit(Shopper shopper) {
         String cookie = browserOf(shopper);
         boolean loggedIn = shopper.login != null && happens(LOGGED_IN);
-        link(loggedIn ? shopper.login : null, loggedIn && happens(EMAIL_WITH_LOGIN) ? shopper.email : null, cookie);
+        link(
+                loggedIn ? shopper.login : null,
+                loggedIn && happens(EMAIL_WITH_LOGIN) ? besideLogin(shopper, shopper.email) : null,
+                cookie);
         if (!happens(ORDERS_PER_VISIT)) {
             return;
         }
         if (!loggedIn) {
-            link(emailTyped(shopper), shopper.phone, cookie);
+            link(
+                    emailTyped(shopper),
+                    shopper.phone,
+                    happens(habits.guests()) ? browserOf(customerBeside(shopper)) : cookie);
             shopper.getsNewsletter = true;
-        } else if (happens(habits.gifts())) {
-            Shopper recipient = friendOf(shopper);
-            link(shopper.login, owned(recipient.email, recipient), cookie);
+        } else if (happens(habits.gifts() * (shopper.favourite == null ? 1 : MORE_GIFTS_TO_A_FAVOURITE))) {
+            Shopper recipient = shopper.favourite == null ? friendOf(shopper) : shopper.favourite;
+            link(shopper.login, besideLogin(shopper, owned(recipient.email, recipient)), cookie);
         } else {
-            link(shopper.login, shopper.email, shopper.phone, cookie);
+            link(shopper.login, besideLogin(shopper, shopper.email), shopper.phone, cookie);
         }
+    }
+
+    private static @Nullable String besideLogin(Shopper shopper, String email) {
+        return shopper.hasBareAccount ? null : email;
     }
 
     /** A typo that is nobody's address has no owner. */
@@ -133,8 +145,12 @@ public final class ShopYear {
 
     private Shopper friendOf(Shopper shopper) {
         return happens(FRIENDS_WHO_SHOP)
-                ? shoppers.get((shopper.number + 1 + random.nextInt(people() - 1)) % people())
+                ? customerBeside(shopper)
                 : new Shopper(people() + outsiders++, false, habits, random);
+    }
+
+    private Shopper customerBeside(Shopper shopper) {
+        return shoppers.get((shopper.number + 1 + random.nextInt(people() - 1)) % people());
     }
 
     private String browserOf(Shopper shopper) {

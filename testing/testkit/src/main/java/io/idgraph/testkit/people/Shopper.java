@@ -11,6 +11,7 @@ final class Shopper {
     private static final double WITH_PHONE = 0.4;
 
     final int number;
+    final boolean hasBareAccount;
     final int signUpDay;
     final int secondAccountDay;
     final int emailChangeDay;
@@ -23,6 +24,10 @@ final class Shopper {
     @Nullable
     String login;
 
+    /** Who gets all of this person's gifts, if anybody does. */
+    @Nullable
+    Shopper favourite;
+
     String email;
     boolean getsNewsletter;
 
@@ -31,6 +36,7 @@ final class Shopper {
     Shopper(int number, boolean sharesTablet, Habits habits, SplittableRandom random) {
         this.number = number;
         signUpDay = random.nextDouble() < WITH_ACCOUNT ? random.nextInt(ShopYear.DAYS / 2) : NEVER;
+        hasBareAccount = random.nextDouble() < habits.bareAccounts();
         secondAccountDay = dayAfterSignUp(habits.secondAccounts(), random);
         emailChangeDay = dayAfterSignUp(habits.changedEmails(), random);
         phone = random.nextDouble() < WITH_PHONE ? "phone:+1415" + (2_000_000 + number) : null;
