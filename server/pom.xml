@@ -97,6 +97,12 @@
     </dependency>
     <dependency>
       <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
       <artifactId>idgraph-simulated-platform</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -68,6 +68,11 @@ final class BatchSender {
                 results.addAll(Collections.nCopies(events.size(), Result.toResend(e.code(), e.getMessage())));
                 return;
             }
+            if (e.saysNothingWasSaved() && results.stream().anyMatch(Result::isSaved)) {
+                throw IdgraphException.ofPart(
+                                "unavailable", "only the first " + results.size() + " events have results")
+                        .beside(e);
+            }
             // A node refuses a body as a whole if it can read none of its events.
             if (e.code().equals("malformed") && events.stream().noneMatch(Json::isOneObject)) {
                 results.addAll(Collections.nCopies(events.size(), EventJson.MALFORMED));

@@ -40,9 +40,18 @@ final class Caller {
 
     private final AtomicReference<Deadline> lastExpiry = new AtomicReference<>(Deadline.in(Duration.ZERO));
 
-    /** Until when one of a call's attempts may still take effect. */
-    private static final class Doubt {
-        Deadline end = Deadline.in(Duration.ZERO);
+    private volatile OptionalLong lastDeletionHeard = OptionalLong.empty();
+
+    /** One call, from its first attempt to its last. */
+    private static final class Progress {
+        final Attempts attempts;
+
+        /** Until when one of them may still take effect. */
+        Deadline doubtEnd = Deadline.now();
+
+        Progress(Attempts attempts) {
+            this.attempts = attempts;
+        }
     }
 
     Caller(Http http, Router router, RetryPolicy policy) {
@@ -69,16 +78,16 @@ final class Caller {
 
     /** It fails only once none of its attempts can come after whatever its caller does next. */
     <T> T call(RoutedCall<T> call) {
-        return call(call, failure -> false);
+        return call(call, new Attempts(), failure -> false);
     }
 
-    /** The same, but for temporary failures that its caller handles. */
-    <T> T call(RoutedCall<T> call, Predicate<IdgraphException> endsCall) {
-        Doubt doubt = new Doubt();
+    /** The same, for a caller that goes on from earlier calls, and handles some temporary failures itself. */
+    <T> T call(RoutedCall<T> call, Attempts attempts, Predicate<IdgraphException> endsCall) {
+        Progress progress = new Progress(attempts);
         try {
-            return repeat(call, doubt, endsCall);
+            return repeat(call, progress, endsCall);
         } catch (RuntimeException failure) {
-            awaitExpiry(doubt.end);
+            awaitExpiry(progress.doubtEnd);
             throw failure;
         }
     }
@@ -106,9 +115,9 @@ final class Caller {
                         .orElse(millis);
     }
 
-    private <T> T repeat(RoutedCall<T> call, Doubt doubt, Predicate<IdgraphException> endsCall) {
+    private <T> T repeat(RoutedCall<T> call, Progress progress, Predicate<IdgraphException> endsCall) {
         IdgraphException last = null;
-        IdgraphException doubtful = null;
+        Attempts attempts = progress.attempts;
         Set<URI> blamed = new HashSet<>();
         Duration upload = Duration.ZERO;
         boolean cameSlowly = false;
@@ -118,14 +127,20 @@ final class Caller {
                 blamed.clear();
             }
             Http.Answer<T> answer =
-                    cameSlowly ? attemptInTurn(node, call, upload, doubt) : attempt(node, call, upload, doubt);
+                    cameSlowly ? attemptInTurn(node, call, upload, progress) : attempt(node, call, upload, progress);
             IdgraphException failure = answer.failure();
             if (failure == null) {
                 router.servedInPlaceOf(node, blamed);
                 return Objects.requireNonNull(answer.body());
             }
-            if (!mayRepeat(call.request(), failure) || endsCall.test(failure)) {
+            if (attempts.passEarlierDeletion(failure)) {
+                continue;
+            }
+            if (endsCall.test(failure)) {
                 throw failure;
+            }
+            if (!mayRepeat(call.request(), attempts, failure)) {
+                throw attempts.outcome(failure);
             }
             if (failure.blamesNode()) {
                 blamed.add(node);
@@ -139,26 +154,26 @@ final class Caller {
             if (last == null || failure.status() != IdgraphException.NO_ANSWER) {
                 last = failure;
             }
-            if (failure.leavesDoubt() && call.request().postsEvents()) {
-                doubtful = failure;
+            if (call.expires() || call.request().postsEvents()) {
+                attempts.failed(failure);
             }
             Duration pause =
                     answer.retryAfter().plusMillis(ThreadLocalRandom.current().nextLong(backoff));
             if (!policy.allowsRetries() || pause.toNanos() >= call.deadline().nanosLeft()) {
-                throw doubtful != null && last.saysNothingWasSaved() ? doubtful.beside(last) : last;
+                throw attempts.outcome(last);
             }
             policy.onRetry().accept(failure);
             Deadline.in(pause).await();
         }
     }
 
-    private static boolean mayRepeat(Request request, IdgraphException failure) {
+    private static boolean mayRepeat(Request request, Attempts attempts, IdgraphException failure) {
         return failure.isTemporary()
                 && !failure.exceedsWholeQuota()
-                && !(failure.leavesDoubt() && request.deletesByName());
+                && !(failure.leavesDoubt() && request.deletesByName() && attempts.lastDeletion() == null);
     }
 
-    private <T> Http.Answer<T> attemptInTurn(URI node, RoutedCall<T> call, Duration upload, Doubt doubt) {
+    private <T> Http.Answer<T> attemptInTurn(URI node, RoutedCall<T> call, Duration upload, Progress progress) {
         try {
             if (!slowUploads.tryAcquire(call.deadline().nanosLeft(), TimeUnit.NANOSECONDS)) {
                 return Http.Answer.failed(Http.noAnswer(node, new TimeoutException()), Duration.ZERO);
@@ -167,13 +182,13 @@ final class Caller {
             throw IdgraphException.interrupted(e);
         }
         try {
-            return attempt(node, call, upload, doubt);
+            return attempt(node, call, upload, progress);
         } finally {
             slowUploads.release();
         }
     }
 
-    private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call, Duration upload, Doubt doubt) {
+    private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call, Duration upload, Progress progress) {
         if (call.expires()) {
             Objects.requireNonNull(expiryOfInterrupted.get()).await();
         }
@@ -182,15 +197,16 @@ final class Caller {
                 .orSooner(call.deadline())
                 .plus(call.request().longPoll());
         if (call.expires()) {
-            return attemptExpiring(node, call, end, upload, doubt);
+            return attemptExpiring(node, call, end, upload, progress);
         }
         return call.request().postsEvents()
-                ? attemptLinks(node, call, end, upload)
+                ? attemptLinks(node, call, end, upload, progress.attempts)
                 : send(node, call.requestUntil(end).takingLonger(upload), call, end);
     }
 
     /** They expire too, but nobody waits for that. A proxy that lets only events through gets them undated. */
-    private <T> Http.Answer<T> attemptLinks(URI node, RoutedCall<T> call, Deadline end, Duration upload) {
+    private <T> Http.Answer<T> attemptLinks(
+            URI node, RoutedCall<T> call, Deadline end, Duration upload, Attempts attempts) {
         if (!clocks.knows(node)) {
             Http.Answer<byte[]> told = askTime(node, end);
             if (told.failure() != null && told.failure().blamesNode()) {
@@ -198,7 +214,7 @@ final class Caller {
             }
             clocks.told(node, told.body() == null ? OptionalLong.empty() : NodeTime.millisIn(told.body()));
         }
-        Request request = call.requestUntil(end).takingLonger(upload);
+        Request request = attempts.next(call.requestUntil(end).takingLonger(upload), lastDeletionHeard);
         return send(node, dated(request, clocks.nowAt(node), transferOf(request, end)), call, end);
     }
 
@@ -219,7 +235,7 @@ final class Caller {
      * it names the cluster's time. Another attempt may follow events at once, since a second copy of them does nothing.
      */
     private <T> Http.Answer<T> attemptExpiring(
-            URI first, RoutedCall<T> call, Deadline end, Duration upload, Doubt doubt) {
+            URI first, RoutedCall<T> call, Deadline end, Duration upload, Progress progress) {
         Http.Answer<byte[]> told = askTime(first, end);
         if (told.failure() != null) {
             return Http.Answer.failed(told.failure(), told.retryAfter());
@@ -229,19 +245,19 @@ final class Caller {
             time = timeOfAnother(call.way(), Set.of(first), end).orElse(time);
         }
         Duration transfer = transferOf(call.request(), end);
-        Request undated = call.requestUntil(end).takingLonger(upload);
+        Request undated = progress.attempts.next(call.requestUntil(end).takingLonger(upload), lastDeletionHeard);
         Request request = dated(undated, time.millis(), transfer);
         Deadline expiry = Deadline.in(EXPIRY).plus(transfer);
         lastExpiry.accumulateAndGet(expiry, Deadline::orLater);
-        Deadline before = doubt.end;
-        doubt.end = before.orLater(expiry);
+        Deadline before = progress.doubtEnd;
+        progress.doubtEnd = before.orLater(expiry);
         Http.Answer<T> answer = send(time.node(), request, call, end);
         if (answer.failure() != null && answer.failure().refusesDate()) {
             answer = send(time.node(), undated, call, end);
         }
         IdgraphException failure = answer.failure();
         if (failure != null && !failure.leavesDoubt()) {
-            doubt.end = before;
+            progress.doubtEnd = before;
         } else if (failure != null && failure.mayStillArrive() && !request.postsEvents()) {
             expiry.await();
         }
@@ -263,11 +279,15 @@ final class Caller {
     }
 
     private Http.Answer<byte[]> askTime(URI node, Deadline end) {
-        return send(
+        Http.Answer<byte[]> told = send(
                 node,
                 NodeTime.REQUEST,
                 new RoutedCall<>(router.toAnyNode(), NodeTime.REQUEST, Http.WHOLE, end, null),
                 end);
+        if (told.body() != null) {
+            lastDeletionHeard = NodeTime.lastDeletionIn(told.body());
+        }
+        return told;
     }
 
     private <T> Http.Answer<T> send(URI node, Request request, RoutedCall<T> call, Deadline end) {

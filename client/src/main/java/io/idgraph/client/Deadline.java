@@ -12,12 +12,20 @@ record Deadline(long nanoTime) {
         return new Deadline(System.nanoTime() + (duration.compareTo(LONGEST) < 0 ? duration : LONGEST).toNanos());
     }
 
+    static Deadline now() {
+        return in(Duration.ZERO);
+    }
+
     static Deadline never() {
         return in(LONGEST);
     }
 
     Deadline plus(Duration more) {
         return new Deadline(nanoTime + more.toNanos());
+    }
+
+    boolean isBefore(Deadline other) {
+        return nanoTime - other.nanoTime < 0;
     }
 
     Deadline orSooner(Deadline other) {

@@ -2,6 +2,7 @@ package io.idgraph.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Batches a stream of events for one tenant. Thread-safe.
@@ -13,15 +14,15 @@ import java.util.concurrent.CompletableFuture;
 public final class EventWriter implements AutoCloseable {
     public static final int DEFAULT_BUFFER_BYTES = 8 << 20;
 
-    private record OneTenant(BatchSender sender, Session session) implements WriteScheduler.Target {
+    private record OneTenant(Function<Attempts, BatchSender> sender, Session session) implements WriteScheduler.Target {
         @Override
         public int cellOf(String tenant) {
             return Router.NO_CELL;
         }
 
         @Override
-        public List<Result> send(WriteScheduler.Group group, List<byte[]> events) {
-            return sender.send(events);
+        public List<Result> send(WriteScheduler.Group group, List<byte[]> events, Attempts attempts) {
+            return sender.apply(attempts).send(events);
         }
 
         @Override
@@ -34,7 +35,12 @@ public final class EventWriter implements AutoCloseable {
     private final WriteBuffer buffer;
     private final WriteScheduler scheduler;
 
-    EventWriter(String tenant, Session session, BatchSender sender, RetryPolicy policy, int bufferBytes) {
+    EventWriter(
+            String tenant,
+            Session session,
+            Function<Attempts, BatchSender> sender,
+            RetryPolicy policy,
+            int bufferBytes) {
         this.tenant = tenant;
         buffer = new WriteBuffer(bufferBytes);
         scheduler = new WriteScheduler(buffer, new OneTenant(sender, session), policy);

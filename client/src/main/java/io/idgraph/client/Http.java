@@ -231,12 +231,23 @@ final class Http {
                 error.path("error").asText(FOREIGN + status),
                 error.path("message").asText("HTTP status " + status),
                 null,
-                error.path("as_of").asLong(IdgraphException.NO_POSITION));
+                error.path("as_of").asLong(IdgraphException.NO_POSITION),
+                deletionIn(error));
         long seconds = head.headers()
                 .firstValue("Retry-After")
                 .filter(value -> value.matches("\\d{1,6}"))
                 .map(Long::parseLong)
                 .orElse(0L);
         return Answer.failed(failure, Duration.ofSeconds(seconds));
+    }
+
+    private static IdgraphException.@Nullable Deletion deletionIn(JsonNode error) {
+        return error.has("deletion")
+                ? new IdgraphException.Deletion(
+                        error.path("tenant").asText(),
+                        error.path("deletion").asLong(),
+                        Deadline.in(
+                                Duration.ofMillis(-error.path("deletion_age_ms").asLong())))
+                : null;
     }
 }

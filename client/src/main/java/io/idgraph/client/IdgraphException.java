@@ -13,6 +13,9 @@ public final class IdgraphException extends RuntimeException {
     /** What {@code Retry-After} says in an answer for many tenants. */
     static final Duration OVER_QUOTA_PAUSE = Duration.ofSeconds(1);
 
+    /** The code of a call whose tenant has been deleted, though another may have its name. */
+    public static final String TENANT_DELETED = "tenant_deleted";
+
     static final String OVER_QUOTA = "over_quota";
     static final long NO_POSITION = -1;
 
@@ -21,13 +24,26 @@ public final class IdgraphException extends RuntimeException {
     private final int status;
     private final String code;
     private final long asOf;
+    private final transient @Nullable Deletion deletion;
+    private boolean lacksRoom;
+
+    /** The deletion that keeps a retry from a name. It was made by {@code knownSince} at the latest. */
+    record Deletion(String tenant, long number, Deadline knownSince) {}
 
     IdgraphException(int status, String code, String message, @Nullable Throwable cause) {
-        this(status, code, message, cause, NO_POSITION);
+        this(status, code, message, cause, NO_POSITION, null);
     }
 
-    IdgraphException(int status, String code, String message, @Nullable Throwable cause, long asOf) {
+    IdgraphException(
+            int status,
+            String code,
+            String message,
+            @Nullable Throwable cause,
+            long asOf,
+            @Nullable Deletion deletion) {
         super(message, cause);
+        this.deletion = deletion;
+        lacksRoom = status == 429;
         this.asOf = asOf;
         this.status = status;
         this.code = code;
@@ -60,7 +76,9 @@ public final class IdgraphException extends RuntimeException {
 
     /** A new one for each thread that it reaches: try-with-resources cannot add an exception to itself as suppressed. */
     IdgraphException again() {
-        return new IdgraphException(status, code, String.valueOf(getMessage()), this);
+        var again = new IdgraphException(status, code, String.valueOf(getMessage()), this);
+        again.lacksRoom = lacksRoom;
+        return again;
     }
 
     /** Whether another node might do better. Overload, and being set aside, belong to the tenant. */
@@ -80,14 +98,26 @@ public final class IdgraphException extends RuntimeException {
         return mayStillArrive() || code.equals("unavailable");
     }
 
+    /** The same, or a tenant that is set aside may have saved it. */
+    boolean mayHaveActed() {
+        return leavesDoubt() || code.equals("set_aside");
+    }
+
     boolean saysNothingWasSaved() {
         return status == 408 || status == 429;
     }
 
     /** This one, which also tells why the call's other attempts failed. */
     IdgraphException beside(IdgraphException refusal) {
-        return new IdgraphException(
+        var both = new IdgraphException(
                 status, code, getMessage() + "; other attempts were refused: " + refusal.getMessage(), this);
+        both.lacksRoom = refusal.lacksRoom;
+        return both;
+    }
+
+    @Nullable
+    Deletion deletion() {
+        return deletion;
     }
 
     /** Whether it is what another cluster's node, or another kind of server, would answer to a good call. */
@@ -124,6 +154,11 @@ public final class IdgraphException extends RuntimeException {
     /** The API's {@code error} code. */
     public String code() {
         return code;
+    }
+
+    /** Whether the last answer was a 429. The {@link #status} is another if an earlier attempt may have been saved. */
+    public boolean lacksRoom() {
+        return lacksRoom;
     }
 
     /** Whether the same call may succeed later. Sending an event again is always safe. */

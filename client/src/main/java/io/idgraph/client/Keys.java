@@ -37,6 +37,17 @@ public final class Keys {
         return call(Request.of("POST", "keys").withJson(Map.of("scope", scope, "name", name)), Key.class);
     }
 
+    /**
+     * The same, for a program that may have to ask again after a crash. With the same arguments and admin key it gets the
+     * same key. Retries within one call need no ID.
+     *
+     * @param requestId random text of 32 to 128 characters, such as a UUID. Keep it as secret as the key
+     */
+    public Key create(String scope, String name, String requestId) {
+        Map<String, String> fields = Map.of("scope", scope, "name", name, "request_id", requestId);
+        return call(Request.of("POST", "keys").withJson(fields), Key.class);
+    }
+
     /** Oldest first. */
     public List<Key> list() {
         return call(Request.get("keys"), Listed.class).keys();

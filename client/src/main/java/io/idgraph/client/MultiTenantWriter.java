@@ -31,18 +31,21 @@ public final class MultiTenantWriter implements AutoCloseable {
         }
 
         @Override
-        public List<Result> send(WriteScheduler.Group group, List<byte[]> events) {
+        public List<Result> send(WriteScheduler.Group group, List<byte[]> events, Attempts attempts) {
             boolean mayWait = group.trouble() != TenantBacklog.Trouble.NONE
                     || !caller.policy().allowsRetries();
             Request request = format.request().under(Request.get("v1"));
             Router.Way way = caller.router().toCell(group.cell());
             var lastNode = new AtomicReference<URI>();
-            List<Result> results = new BatchSender(body -> caller.call(new RoutedCall<>(
-                            blamed -> lastNode.updateAndGet(unused -> way.pick(blamed)),
-                            request.withBody(body),
-                            Http.WHOLE,
-                            caller.policy().deadline(null),
-                            mayWait ? RoutedCall.NODE_WAIT : FIRST_ATTEMPT)))
+            List<Result> results = new BatchSender(body -> caller.call(
+                            new RoutedCall<>(
+                                    blamed -> lastNode.updateAndGet(unused -> way.pick(blamed)),
+                                    request.withBody(body),
+                                    Http.WHOLE,
+                                    caller.policy().deadline(null),
+                                    mayWait ? RoutedCall.NODE_WAIT : FIRST_ATTEMPT),
+                            attempts,
+                            failure -> false))
                     .send(events);
             // A node that is cut off together with another answers so, and does not fail the call.
             if (results.stream().anyMatch(result -> "unavailable".equals(result.reason()))) {

@@ -10,7 +10,16 @@ record NodeTime(URI node, OptionalLong millis) {
 
     /** A node has none until it has reached its peers, or while their clocks disagree. */
     static OptionalLong millisIn(byte[] answer) {
-        JsonNode now = Json.read(answer, JsonNode.class).get("now");
-        return now == null ? OptionalLong.empty() : OptionalLong.of(now.asLong());
+        return numberIn(answer, "now");
+    }
+
+    /** A cluster numbers its deletions once its upgrade from 0.5.1 is finalized. */
+    static OptionalLong lastDeletionIn(byte[] answer) {
+        return numberIn(answer, "last_deletion");
+    }
+
+    private static OptionalLong numberIn(byte[] answer, String field) {
+        JsonNode number = Json.read(answer, JsonNode.class).get(field);
+        return number == null ? OptionalLong.empty() : OptionalLong.of(number.asLong());
     }
 }

@@ -3,9 +3,9 @@ package io.idgraph.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +21,7 @@ public record Request(String method, String target, byte[] body, Duration longPo
     private static final Pattern HISTORY = Pattern.compile("/v1/tenants/[^/?]+/(log|changes)(\\?.*)?");
     private static final Pattern EVENTS = Pattern.compile("/v1(/tenants/[^/?]+)?/events(\\?.*)?");
     private static final Pattern POSTED_READ = Pattern.compile("/v1(/tenants/[^/?]+)?/(resolve|changes)(\\?.*)?");
-    private static final Pattern SETTINGS = Pattern.compile("/v1/tenants/[^/?]+(/quota|/keys)?(\\?.*)?");
-    private static final byte[] NO_FIELDS = {'{', '}'};
+    private static final Pattern KEYS = Pattern.compile("/v1(/tenants/[^/?]+)?/keys(\\?.*)?");
 
     public static Request get(String... path) {
         return of("GET", path);
@@ -82,16 +81,22 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return method.equals("DELETE") && target.matches("/v1/tenants/[^/?]+\\?.*") && !target.contains("tenant_id=");
     }
 
-    /**
-     * Whether a repeat could harm the next tenant of the name. A revocation names its key, a recovery refuses a tenant that is
-     * not set aside, and a restore replaces none.
-     */
-    boolean administersByName() {
-        return deletesByName()
-                || (isAdministrative()
-                        && SETTINGS.matcher(target).matches()
-                        && !target.contains("tenant_id=")
-                        && !Arrays.equals(body, NO_FIELDS));
+    /** Whether a repeat could reach the next tenant of a name, and does not say itself which one it means. */
+    boolean changesTenantsByName() {
+        return (postsEvents() || (isAdministrative() && !tenant().isEmpty())) && !target.contains("last_deletion=");
+    }
+
+    boolean createsKey() {
+        return method.equals("POST") && KEYS.matcher(target).matches();
+    }
+
+    /** A body that is no JSON object is left for the node to refuse. */
+    Request withFieldIfAbsent(String name, String value) {
+        if (!Json.isOneObject(body)) {
+            return this;
+        }
+        ObjectNode fields = Json.read(body, ObjectNode.class);
+        return fields.hasNonNull(name) ? this : withJson(fields.put(name, value));
     }
 
     boolean saysWhenSent() {

@@ -1,18 +1,16 @@
 package io.idgraph.client;
 
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +70,7 @@ public final class Tenant {
      */
     public Tenant pinned() {
         try {
-            return new Tenant(caller, lookups, name, session, currentId(failure -> false));
+            return new Tenant(caller, lookups, name, session, currentId());
         } catch (IdgraphException e) {
             if (e.status() == 403) {
                 return this;
@@ -157,8 +155,9 @@ public final class Tenant {
     /** Opens a writer that holds at most this many bytes of unacknowledged events. */
     public EventWriter writer(EventFormat format, int bufferBytes) {
         // The writer waits out a quota itself, since only a smaller batch may ever pass.
-        var sender = new BatchSender(
-                body -> caller.call(routed(format.request().withBody(body), Http.WHOLE), IdgraphException::isOverQuota),
+        Function<Attempts, BatchSender> sender = attempts -> new BatchSender(
+                body -> caller.call(
+                        routed(format.request().withBody(body), Http.WHOLE), attempts, IdgraphException::isOverQuota),
                 true);
         return new EventWriter(name, session, sender, caller.policy(), bufferBytes);
     }
@@ -401,26 +400,11 @@ public final class Tenant {
     }
 
     private Request addressed(Request request) {
-        Request named = request.under(path);
-        return named.with("tenant_id", id == null && named.administersByName() ? idIfReadable() : id);
+        return request.under(path).with("tenant_id", id);
     }
 
-    /** A tenant that cannot be read can still be created or managed, and be deleted by a single attempt. */
-    private @Nullable String idIfReadable() {
-        Predicate<IdgraphException> mayBeTheTenants = failure ->
-                failure.status() != IdgraphException.NO_ANSWER || failure.getCause() instanceof TimeoutException;
-        try {
-            return currentId(mayBeTheTenants);
-        } catch (IdgraphException e) {
-            if (mayBeTheTenants.test(e)) {
-                return null;
-            }
-            throw e;
-        }
-    }
-
-    private @Nullable String currentId(Predicate<IdgraphException> endsCall) {
-        return Json.read(caller.call(routed(Request.get(), Http.WHOLE), endsCall), JsonNode.class)
+    private @Nullable String currentId() {
+        return Json.read(exchange(Request.get(), Http.WHOLE), JsonNode.class)
                 .path("tenant_id")
                 .textValue();
     }

@@ -44,6 +44,10 @@ final class TenantBacklog {
     /** The most to send at once, or 0 before the first request. */
     int eventsMax;
 
+    /** Those at its events that have been sent and have no result. */
+    private Attempts attempts = new Attempts();
+
+    private int eventsAttempted;
     private boolean hasMetQuota;
 
     private @Nullable Deadline giveUpAt;
@@ -56,6 +60,20 @@ final class TenantBacklog {
 
     Trouble trouble() {
         return trouble;
+    }
+
+    Attempts attempts() {
+        return attempts;
+    }
+
+    /** After a request with its first events, of which the first have got their results. */
+    void attempted(int eventsSent, int eventsDone, Attempts ofRequest) {
+        eventsAttempted = Math.max(eventsAttempted, eventsSent) - eventsDone;
+        if (eventsAttempted == 0) {
+            attempts = new Attempts();
+        } else {
+            attempts.learnFrom(ofRequest);
+        }
     }
 
     /** Batches then settle near a third of what the quota allows in a second, which uses all of it, and evenly. */

@@ -2,6 +2,7 @@ package io.idgraph.client;
 
 import io.idgraph.client.TenantBacklog.Pending;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,6 +84,8 @@ final class WriteBuffer {
         } finally {
             flushes.remove(Thread.currentThread());
         }
+        // One tenant's refusal must not pass for that of another, whose events may be saved.
+        seen.sort(Comparator.comparing(failure -> failure instanceof IdgraphException e && e.saysNothingWasSaved()));
         seen.forEach(WriteBuffer::rethrow);
     }
 

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a writer's events into requests. A tenant is in at most one request at a time, so none of its events overtakes
@@ -28,8 +29,12 @@ final class WriteScheduler {
      * Tenants that may share a request.
      *
      * @param trouble those that have any travel apart, so that they can be waited for without holding up the others
+     * @param lastDeletion see {@link Attempts#lastDeletion}. A request can name only one
      */
-    record Group(int cell, TenantBacklog.Trouble trouble) {}
+    record Group(
+            int cell,
+            TenantBacklog.Trouble trouble,
+            @Nullable Long lastDeletion) {}
 
     /** The first events of one tenant's backlog. */
     record Part(TenantBacklog backlog, List<Pending> events) {}
@@ -39,7 +44,7 @@ final class WriteScheduler {
         int cellOf(String tenant);
 
         /** Blocks until it has one result for each event, or has failed for good. */
-        List<Result> send(Group group, List<byte[]> events);
+        List<Result> send(Group group, List<byte[]> events, Attempts attempts);
 
         void saved(String tenant, long position);
 
@@ -76,7 +81,10 @@ final class WriteScheduler {
     }
 
     private void queue(TenantBacklog backlog) {
-        Group group = new Group(target.cellOf(backlog.tenant), backlog.trouble());
+        Group group = new Group(
+                target.cellOf(backlog.tenant),
+                backlog.trouble(),
+                backlog.attempts().lastDeletion());
         synchronized (buffer) {
             Line line = lines.computeIfAbsent(group, unused -> new Line());
             line.ready.add(backlog);
@@ -99,6 +107,8 @@ final class WriteScheduler {
 
     private void sendNext(Group group, Line line) {
         List<Part> parts = take(group, line);
+        Attempts attempts = Attempts.shared(
+                parts.stream().map(part -> part.backlog().attempts()).toList());
         List<Result> results = List.of();
         RuntimeException failure = null;
         try {
@@ -107,21 +117,25 @@ final class WriteScheduler {
                     parts.stream()
                             .flatMap(part -> part.events().stream())
                             .map(Pending::json)
-                            .toList());
+                            .toList(),
+                    attempts);
         } catch (RuntimeException e) {
             failure = e;
         }
         int first = 0;
         for (Part part : parts) {
             if (failure != null) {
-                giveUp(part.backlog(), failure);
+                settle(part, failure, attempts);
             } else {
-                settle(part, results.subList(first, first + part.events().size()));
+                settle(part, results.subList(first, first + part.events().size()), attempts);
                 first += part.events().size();
             }
         }
         synchronized (buffer) {
             line.inFlight--;
+            if (line.inFlight == 0 && line.ready.isEmpty()) {
+                lines.remove(group);
+            }
             startIfDue(group, line);
         }
     }
@@ -156,8 +170,24 @@ final class WriteScheduler {
         return parts;
     }
 
+    /** A request that names a deleted tenant is refused whole, and its other tenants go again at once. */
+    private void settle(Part part, RuntimeException failure, Attempts attempts) {
+        TenantBacklog backlog = part.backlog();
+        synchronized (buffer) {
+            backlog.attempted(part.events().size(), 0, attempts);
+            if (failure instanceof IdgraphException refusal
+                    && refusal.deletion() != null
+                    && (!refusal.deletion().tenant().equals(backlog.tenant)
+                            || backlog.attempts().passEarlierDeletion(refusal))) {
+                queue(backlog);
+            } else {
+                giveUp(backlog, failure);
+            }
+        }
+    }
+
     /** A tenant's saved events are a prefix of its valid ones. All from the first that is not go again. */
-    private void settle(Part part, List<Result> results) {
+    private void settle(Part part, List<Result> results, Attempts attempts) {
         TenantBacklog backlog = part.backlog();
         int done = (int)
                 results.stream().takeWhile(result -> !result.mustBeResent()).count();
@@ -168,6 +198,7 @@ final class WriteScheduler {
             part.events().get(i).result().complete(results.get(i));
         }
         synchronized (buffer) {
+            backlog.attempted(results.size(), done, attempts);
             if (done > 0) {
                 backlog.progressed(done);
                 firstEventsMax = Math.max(firstEventsMax, 2 * done);
@@ -190,6 +221,7 @@ final class WriteScheduler {
                 Objects.requireNonNullElse(answer.reason(), "unavailable"),
                 "the events of " + backlog.tenant + " must be sent again: "
                         + Objects.requireNonNullElse(answer.message(), answer.reason()));
+        backlog.attempts().failed(failure);
         Duration pause = backlog.nextPause(policy, failure);
         if (pause == null) {
             giveUp(backlog, failure);
@@ -203,8 +235,10 @@ final class WriteScheduler {
         }
     }
 
-    private void giveUp(TenantBacklog backlog, RuntimeException failure) {
+    private void giveUp(TenantBacklog backlog, RuntimeException last) {
         synchronized (buffer) {
+            RuntimeException failure =
+                    last instanceof IdgraphException e ? backlog.attempts().outcome(e) : last;
             Deadline expiry = target.expiryOf(backlog.events);
             if (expiry.hasPassed()) {
                 buffer.fail(backlog, failure);

@@ -11,11 +11,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A first attempt leaves doubt, and the name then passes to another tenant. Each case waits for that attempt to expire. */
 @Tag("long")
 class RemadeNameTest {
+    private static final String DELETED =
+            "{\"error\":\"tenant_deleted\",\"tenant\":\"shop\",\"deletion\":9,\"deletion_age_ms\":0}";
+
     @AutoClose
     private final FakeNode node = new FakeNode();
 
@@ -23,9 +25,11 @@ class RemadeNameTest {
     private final Tenant shop = client.tenant("shop");
     private final List<String> changed = new CopyOnWriteArrayList<>();
     private volatile Reply description = Reply.ok("{'tenant_id':'first'}");
+    private volatile Reply ownKey = Reply.ok("{'last_deletion':5}");
 
     RemadeNameTest() {
         node.behaviour = this::answer;
+        node.isAskedTheTime = true;
     }
 
     @Test
@@ -34,20 +38,24 @@ class RemadeNameTest {
     }
 
     @Test
-    void oneWithoutAnIdIsNotRepeated() {
-        description = Reply.error(503, "set_aside");
+    void oneIsNotRepeatedWhereDeletionsHaveNoNumbers() {
+        ownKey = Reply.ok("{}");
 
         failsAndSparesTheSuccessor(503, () -> shop.delete("shop"));
     }
 
     @Test
-    void aPinnedTenantsPolicySparesIt() {
+    void aPinnedTenantsPolicySparesItEvenThere() {
+        ownKey = Reply.ok("{}");
+
         failsAndSparesTheSuccessor(
                 410, () -> shop.pinned().call(Request.of("PUT").withJson(Map.of())));
     }
 
     @Test
     void soDoItsEvents() {
+        ownKey = Reply.ok("{}");
+
         failsAndSparesTheSuccessor(410, () -> shop.pinned().send(List.of(Event.link(1, "cookie:c"))));
     }
 
@@ -68,6 +76,7 @@ class RemadeNameTest {
 
     @Test
     void aTenantThatCannotBeReadStillTakesAPolicy() {
+        node.isAskedTheTime = false;
         node.behaviour = call -> call.body().isEmpty() ? Reply.error(503, "unavailable") : Reply.ok("{'home':7}");
 
         assertThat(shop.call(Request.of("PUT").withJson(Map.of("auto_repair", false)))
@@ -77,15 +86,13 @@ class RemadeNameTest {
     }
 
     @Test
-    @ExpectedToFail("the ID is read from the tenant's home, and without it the call goes by name")
     void aNewKeyOfOneThatCannotBeReadSparesTheSuccessor() {
         description = Reply.error(503, "set_aside");
 
-        failsAndSparesTheSuccessor(503, () -> shop.keys().create("admin", ""));
+        failsAndSparesTheSuccessor(410, () -> shop.keys().create("admin", ""));
     }
 
     @Test
-    @ExpectedToFail("a writer names no tenant's ID unless it is pinned, and the Kafka source does not pin it")
     void aWritersEventsSpareIt() {
         failsAndSparesTheSuccessor(410, () -> {
             try (var writer = shop.writer()) {
@@ -95,7 +102,6 @@ class RemadeNameTest {
     }
 
     @Test
-    @ExpectedToFail("a request for many tenants, as from an import or from Kafka, cannot name their IDs")
     void soDoThoseOfAWriterForManyTenants() {
         failsAndSparesTheSuccessor(410, () -> {
             try (var writer = client.writer()) {
@@ -112,13 +118,18 @@ class RemadeNameTest {
     }
 
     private Reply answer(Call call) {
-        if (call.target().equals("/v1/tenants/shop") && call.body().isEmpty()) {
+        if (call.target().equals(NodeTime.REQUEST.target())) {
+            return ownKey;
+        } else if (call.target().equals("/v1/tenants/shop") && call.body().isEmpty()) {
             return description;
         } else if (changed.isEmpty()) {
             changed.add("first");
+            ownKey = Reply.ok(ownKey.body().replace('5', '9'));
             return Reply.error(503, "unavailable");
         } else if (call.target().contains("tenant_id=first")) {
             return Reply.error(410, "tenant_deleted");
+        } else if (call.target().contains("last_deletion=5")) {
+            return new Reply(410, DELETED, "0", false);
         }
         changed.add("second");
         return Reply.ok("{}");

@@ -14,10 +14,10 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the client learns from answers that do not give it what it asked for. */
 class UnhelpfulAnswersTest {
@@ -72,9 +72,6 @@ class UnhelpfulAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a writer keeps no doubt from one request to the next",
-            withExceptions = AssertionError.class)
     void soDoThoseOfAWriter() {
         node.behaviour = call -> Reply.ok("{'results':[{'status':'retry','reason':'%s'}],'retry':1}"
                 .formatted(node.calls.size() == 1 ? "unavailable" : "over_quota"));
@@ -85,6 +82,77 @@ class UnhelpfulAnswersTest {
                 .cause()
                 .isInstanceOfSatisfying(
                         IdgraphException.class, e -> assertThat(e.status()).isNotEqualTo(429));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 503", "0, 429"})
+    void andThoseOfOneTenantsWriterOverItsQuota(int attemptInDoubt, int status) {
+        node.behaviour = call ->
+                node.calls.size() == attemptInDoubt ? Reply.error(503, "unavailable") : Reply.error(429, "over_quota");
+        EventWriter writer = node.client()
+                .retryFor(Duration.ofMillis(1_900))
+                .build()
+                .tenant("shop")
+                .writer();
+        var unused = writer.add(Event.link(1, "cookie:c"));
+
+        assertThatThrownBy(writer::flush).isInstanceOfSatisfying(IdgraphException.class, e -> {
+            assertThat(e.status()).isEqualTo(status);
+            assertThat(e.lacksRoom()).isTrue();
+        });
+    }
+
+    @Test
+    void aWritersDoubtEndsWithItsEvents() {
+        node.behaviour = call -> switch (node.calls.size()) {
+            case 1 -> Reply.error(503, "unavailable");
+            case 2 -> Reply.applied(call);
+            default -> new Reply(429, "{\"error\":\"overloaded\"}", "100", false);
+        };
+        MultiTenantWriter writer = node.client().build().writer();
+        writer.add("shop", Event.link(1, "cookie:c")).join();
+
+        assertThatThrownBy(writer.add("shop", Event.link(2, "cookie:c"))::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(429));
+    }
+
+    @Test
+    void aFlushNamesATenantInDoubtBeforeOneThatWasRefused() {
+        node.behaviour = call -> Reply.ok("{'results':[{'status':'retry','reason':'%s'}]}"
+                .formatted(call.body().contains("full") ? "overloaded" : "unavailable"));
+        MultiTenantWriter writer = node.client().retryFor(Duration.ZERO).build().writer();
+        writer.add("full", Event.link(1, "cookie:c"))
+                .handle((result, thrown) -> true)
+                .join();
+        var unused = writer.add("shop", Event.link(1, "cookie:c"));
+
+        assertThatThrownBy(writer::flush)
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(503));
+    }
+
+    @Test
+    void aSendOfSeveralRequestsIsNotRefusedOnceOneIsSaved() {
+        node.behaviour = call -> node.calls.size() == 1 ? Reply.applied(call) : Reply.error(429, "overloaded");
+        Tenant shop = node.client().retryFor(Duration.ZERO).build().tenant("shop");
+
+        assertThatThrownBy(() -> shop.send(Collections.nCopies(BatchSender.EVENTS_MAX + 1, Event.link(1, "cookie:c"))))
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(503));
+    }
+
+    @Test
+    @Tag("long")
+    void norIsAQuotaThatMayHaveBeenSet() {
+        node.behaviour = call -> node.calls.size() == 1
+                ? Reply.error(503, "unavailable")
+                : new Reply(429, "{\"error\":\"overloaded\"}", "100", false);
+
+        assertThatThrownBy(() -> node.client().build().tenant("shop").setQuota(new Quota(null, null, 1L)))
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(503));
     }
 
     @Test

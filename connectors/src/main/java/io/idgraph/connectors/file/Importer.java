@@ -29,7 +29,7 @@ public final class Importer {
     public interface Listener {
         void finished(String part, long line, Result result);
 
-        /** The tenant had no room for as long as the writer tried, so its last rows may not be saved. */
+        /** The tenant had no room for as long as the writer tried, or has been deleted, so its last rows may not be saved. */
         void gaveUp(String tenant, long rows, IdgraphException cause);
     }
 
@@ -125,7 +125,6 @@ public final class Importer {
     }
 
     private void send(Lane lane, String part, Row row) {
-        // Lack of room is one tenant's trouble. After any other failure the writer throws, which ends the import.
         if (lane.failure != null && !row.tenant().isEmpty()) {
             lane.unsaved++;
             return;
@@ -134,12 +133,17 @@ public final class Importer {
             CompletableFuture<Result> result = sender.add(row);
             lane.unreported.add(new Sent(part, row.line(), System.nanoTime(), result));
         } catch (IdgraphException e) {
-            if (e.status() != 429 || row.tenant().isEmpty()) {
+            if (!endsOnlyItsTenant(e) || row.tenant().isEmpty()) {
                 throw e;
             }
             lane.failure = e;
             lane.unsaved++;
         }
+    }
+
+    /** After any other failure the writer throws, which ends the import. */
+    private static boolean endsOnlyItsTenant(IdgraphException failure) {
+        return failure.lacksRoom() || failure.code().equals(IdgraphException.TENANT_DELETED);
     }
 
     private void drain() {
@@ -159,7 +163,7 @@ public final class Importer {
         while (!lane.unreported.isEmpty() && lane.unreported.getFirst().result().isDone()) {
             Sent sent = lane.unreported.getFirst();
             if (sent.result().isCompletedExceptionally()) {
-                if (sent.result().exceptionNow() instanceof IdgraphException e && e.status() == 429) {
+                if (sent.result().exceptionNow() instanceof IdgraphException e && endsOnlyItsTenant(e)) {
                     lane.failure = e;
                 }
                 return;

@@ -3,6 +3,7 @@ package io.idgraph.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.EventWriter;
+import io.idgraph.client.IdgraphException;
 import io.idgraph.client.MultiTenantWriter;
 import io.idgraph.client.Result;
 import io.idgraph.client.Tenant;
@@ -61,9 +62,30 @@ public interface Destination {
                     return CompletableFuture.completedFuture(
                             Result.refused("missing_tenant", "found no tenant in " + source));
                 }
-                return isOthers(record, named) ? refusedAsOthers() : writer.addJson(named, event);
+                return isOthers(record, named) ? refusedAsOthers() : addUnlessDeleted(writer, named, event);
             }
         };
+    }
+
+    /** A deleted tenant must not stop the others. Its events that were waiting are refused, like those of an unknown one. */
+    private static CompletableFuture<Result> addUnlessDeleted(MultiTenantWriter writer, String tenant, byte[] event) {
+        try {
+            return writer.addJson(tenant, event)
+                    .exceptionallyCompose(thrown -> isDeletion(thrown)
+                            ? CompletableFuture.completedFuture(
+                                    Result.refused(IdgraphException.TENANT_DELETED, thrown.getMessage()))
+                            : CompletableFuture.failedFuture(thrown));
+        } catch (IdgraphException earlier) {
+            if (!isDeletion(earlier)) {
+                throw earlier;
+            }
+            writer.resume(tenant);
+            return addUnlessDeleted(writer, tenant, event);
+        }
+    }
+
+    private static boolean isDeletion(Throwable thrown) {
+        return thrown instanceof IdgraphException failure && failure.code().equals(IdgraphException.TENANT_DELETED);
     }
 
     /** A node does the same for the event's own field. */

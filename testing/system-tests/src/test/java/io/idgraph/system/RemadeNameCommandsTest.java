@@ -44,11 +44,15 @@ class RemadeNameCommandsTest {
 
     private void answer(HttpExchange exchange) throws IOException {
         if (exchange.getRequestMethod().equals("GET")) {
-            reply(exchange, 200, "{'now':1767225600000,'tenant_id':'" + tenantId + "'}");
+            reply(
+                    exchange,
+                    200,
+                    "{'now':1767225600000,'tenant_id':'%s','last_deletion':%d}"
+                            .formatted(tenantId, tenantId.equals("first") ? 5 : 9));
         } else if (tenantId.equals("first")) {
             tenantId = "second";
             reply(exchange, 429, "{'error':'overloaded','message':'wait'}");
-        } else if (exchange.getRequestURI().toString().contains("tenant_id=first")) {
+        } else if (exchange.getRequestURI().toString().matches(".*(tenant_id=first|last_deletion=5).*")) {
             reply(exchange, 410, "{'error':'tenant_deleted','message':'it has been deleted'}");
         } else {
             hasReachedSuccessor = true;

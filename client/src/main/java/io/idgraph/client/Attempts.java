@@ -1,0 +1,77 @@
+package io.idgraph.client;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What the attempts at one change, or at a writer's events, leave to the next. One thread at a time may use it. */
+final class Attempts {
+    /** @param lastDeletion the number of a deletion that came before it, as did all with lower ones */
+    private record First(Deadline at, long lastDeletion) {}
+
+    private @Nullable First first;
+    private @Nullable IdgraphException doubt;
+    private @Nullable String requestId;
+
+    /** For a request that these share. They must have the same {@link #lastDeletion}. */
+    static Attempts shared(List<Attempts> parts) {
+        Attempts shared = new Attempts();
+        for (Attempts part : parts) {
+            if (part.first != null && (shared.first == null || part.first.at().isBefore(shared.first.at()))) {
+                shared.first = part.first;
+            }
+        }
+        return shared;
+    }
+
+    /** Takes over what a shared request has found out. */
+    void learnFrom(Attempts shared) {
+        if (shared.first != null) {
+            first = new First(first == null ? shared.first.at() : first.at(), shared.first.lastDeletion());
+        }
+        doubt = shared.doubt == null ? doubt : shared.doubt;
+    }
+
+    /** Null before the first attempt, and if the cluster does not number its deletions. */
+    @Nullable
+    Long lastDeletion() {
+        return first == null ? null : first.lastDeletion();
+    }
+
+    /** The request for an attempt that begins now. {@code heard} is the cluster's last deletion, as a node lately told it. */
+    Request next(Request request, OptionalLong heard) {
+        Long before = lastDeletion();
+        if (first == null && heard.isPresent()) {
+            first = new First(Deadline.now(), heard.getAsLong());
+            requestId = request.createsKey() ? UUID.randomUUID().toString() : null;
+        }
+        Request named = requestId == null ? request : request.withFieldIfAbsent("request_id", requestId);
+        return request.changesTenantsByName() ? named.with("last_deletion", before) : named;
+    }
+
+    /**
+     * What the client had heard may have been out of date. Says whether the failure is only about a deletion that came before the
+     * first attempt, which the next will then pass.
+     */
+    boolean passEarlierDeletion(IdgraphException failure) {
+        IdgraphException.Deletion deletion = failure.deletion();
+        if (first == null
+                || deletion == null
+                || deletion.number() <= first.lastDeletion()
+                || !deletion.knownSince().isBefore(first.at())) {
+            return false;
+        }
+        first = new First(first.at(), deletion.number());
+        return true;
+    }
+
+    void failed(IdgraphException failure) {
+        doubt = failure.mayHaveActed() ? failure : doubt;
+    }
+
+    /** How to end after this failure. A refusal alone would say that nothing was saved. */
+    IdgraphException outcome(IdgraphException last) {
+        return doubt != null && last.saysNothingWasSaved() ? doubt.beside(last) : last;
+    }
+}
