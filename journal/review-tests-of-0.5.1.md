@@ -105,7 +105,7 @@ A third model, which wrote none of these, compared their assertions over `2aa3f7
 
 | Test | Verdict | Why |
 |---|---|---|
-| `SimulationTest` | Weaker in one demand | The 60 seeds still keep every promise. A parting word must now be met in one of 360 later seeds, and only among the `long` tests, so a rate that fell sixfold could pass. A [later replacement](bugs/first-seeds-miss-a-parting-word.md) demands the old rate of 300 seeds |
+| `SimulationTest` | Weaker in one demand | The 60 seeds still keep every promise. A parting word must now be met in one of 360 later seeds, and only among the `long` tests, so a rate that fell sixfold could pass. A [later replacement](bugs/first-seeds-need-luck.md) demands the old rate of 300 seeds |
 | `rebalancing.check.ts` | Weaker in one demand | Each of three moves had to begin unaided within 90 seconds. Once the ballast is spread, a node is added after 45, and the move has 90 more. So a planner that stops after that spreading passes. Each fault still follows a move's start, and the final demands stay. Not put back: the old wait has failed on nodes without room |
 | `MemorySharesTest.oneThatGrewPastItsRoomInOneBurstIsRefused` | Lost, and back | It demanded that a hub which outgrew its reserve is refused, and a neighbour then writes. That state [is still reached](bugs/concurrent-senders-outgrow-block-reserve.md), so `oneThatTheyGrewPastItsRoom…` demands it again |
 | Its `aStarThatGrewInOneBurstCanBeBlocked` | Unchanged, but shows less than its name | It lost its †, yet the same block is refused two seconds later. That case is now † |

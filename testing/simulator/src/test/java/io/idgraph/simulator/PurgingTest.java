@@ -18,13 +18,12 @@ class PurgingTest {
         observer.observe(() -> {
             var cluster = new Cluster(world, observer, NodeSettings.defaults(), 6, 1);
             world.runFor(20_000);
-            cluster.nodes().subList(3, 6).forEach(node -> {
-                cluster.markLeaving(node);
-                node.machine().jumpWallClock(-Duration.ofHours(20).toMillis());
-            });
-            world.runFor(20_000);
             var purging = new Purging(world, observer, cluster);
             world.runFor(5_000);
+            cluster.nodes().subList(3, 6).forEach(cluster::markLeaving);
+            cluster.members()
+                    .forEach(node -> node.machine().jumpWallClock(Duration.ofHours(20).toMillis()));
+            world.runFor(30_000);
             purging.stopErasing();
 
             purging.demand(false);
