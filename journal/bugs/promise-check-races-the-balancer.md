@@ -6,6 +6,8 @@
 - **Fix:** the fault starts over if the voters have changed. The demands on a shard that stayed are the same. It then passed 19 of 21 runs.
 - **The other two runs** had no home beyond the control group, or both faults came after the founding. The check now adds a tenant, or a third fault.
 - **`rebalancing`** once waited in vain for a third move, with `no_room` listed for two of five nodes. For a while it added a node after any 45 seconds without a move, which hid [a bug of the planner](long-identifiers-not-spread.md).
-- **Now** it adds that node only if the ballast has been spread, after which the manual promises no further move. While the ballast is whole, a move must begin within 90 seconds, as at first.
+- **Then** it added that node only if the ballast had been spread. That still passed a planner which stops after the spreading.
+- **Now** each of the three moves must begin unaided within 90 seconds, as at first. Five nodes have room for only a few moves, and in one run the ballast was spread during a fault, when no step was waiting. So until the third,
+  the ballast grows at a tenth of its pace while no step waits for a move. Starting with more nodes was not tried: by the planner's thresholds, more room gives it less reason for a third move.
 - **A second model read** the changes to `absences`, and found them as strict. Its attempts are bounded, a shard that stayed meets the same demands, and a shard must still have been given up.
 - **Not done:** neither check was repeated 20 times since. `absences` passed two runs of two. `rebalancing` passed every step in three, one of which was made to add its node. In one of them five lookups with short timeouts took 1.2 to 2.2 seconds and failed `timing`, at a load of up to 200 on 32 cores.

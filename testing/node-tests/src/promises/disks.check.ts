@@ -32,7 +32,7 @@ test("three nodes through reboots and snapshots", async (context) => {
   await trial.step("two restarted processes serve without the third", () =>
     upWithout(nodes, 2, () => nodes.kill(0, 1), awaitWrites),
   );
-  await trial.step("a planned reboot beside an absent node waits for vouch, as does a snapshot of that stop", async () => {
+  await trial.step("a planned reboot beside an absent node waits for vouch, and so does its snapshot", async () => {
     const node = await nodes.leaderOf("spread");
     const [witness, absent] = [(node + 1) % 3, (node + 2) % 3];
     let started: Promise<void> | undefined;

@@ -23,15 +23,7 @@ async function nextMove(nodes: Nodes): Promise<void> {
     return logs.join().split("PlacementWanted").length;
   };
   const before = await decisions();
-  const hasBegun = async () => (await decisions()) > before;
-  const patience = performance.now() + 45_000;
-  // While the ballast is whole, its growth must cause a move. Its spreading may be the last that these nodes need.
-  const isAtRest = async () => performance.now() > patience && (await nodes.tenant("ballast")).shards.length > 2;
-  await eventually("a move to begin, or the ballast to be spread", async () => (await hasBegun()) || isAtRest());
-  if (!(await hasBegun())) {
-    await nodes.up(nodes.size + 1);
-    await eventually("a move to the new node", hasBegun);
-  }
+  await eventually("a move to begin", async () => (await decisions()) > before);
   await sleep(below(700));
 }
 
@@ -54,20 +46,29 @@ test("five to eight small nodes through faults while they rebalance", async (con
     await clients.insist({ kind: "events", events: times(20, ballast(1200).events).flat() });
   }
   const widening = await trial.addTenant(spread, { partitions: 2 }, rations.limit(villages(true), VILLAGE_RATION));
-  await trial.addTenant("ballast", {}, rations.limit(ballast(62_000), BALLAST_RATION));
+  // Five nodes have room for only a few moves, so the ballast must not use them up while no step waits for one.
+  let isHeldBack = true;
+  const growth = rations.limit(ballast(62_000), BALLAST_RATION, () => isHeldBack);
+  await trial.addTenant("ballast", {}, growth);
+  const growUntilMove = async () => {
+    isHeldBack = false;
+    await nextMove(nodes);
+    isHeldBack = true;
+  };
 
   await step("kill the crowded shard's leader during a move", async () => {
-    await nextMove(nodes);
+    await growUntilMove();
     await restart(nodes, [await nodes.leaderOf("ballast")]);
   });
   await step("kill all during a move", async () => {
-    await nextMove(nodes);
+    await growUntilMove();
     await restart(nodes, nodes.all());
   });
   await step("pause the crowded shard's leader during a move", async () => {
-    await nextMove(nodes);
+    await growUntilMove();
     await pause(nodes, await nodes.leaderOf("ballast"));
   });
+  isHeldBack = false;
   await step("kill a leader while its tenant spreads", async () => {
     await widening.insist({ kind: "policy", change: { partitions: 6 } });
     await restart(nodes, [await nodes.leaderOf(spread)]);

@@ -19,10 +19,11 @@ export class Rations {
     this.nodeSteps += this.nodes.size;
   }
 
-  limit(traffic: Traffic, batchesPerNodeStep: number): Traffic {
+  limit(traffic: Traffic, batchesPerNodeStep: number, isHeldBack = () => false): Traffic {
     const made: Event[][] = [];
     const events = () => {
-      if (made.length >= this.nodeSteps * batchesPerNodeStep && !chance(NEW_SHARE_PAST_RATION)) {
+      const isPastRation = made.length >= (isHeldBack() ? 1 : this.nodeSteps * batchesPerNodeStep);
+      if (isPastRation && !chance(NEW_SHARE_PAST_RATION)) {
         return [...pick(made.slice(-RECENT_BATCHES))];
       }
       const batch = traffic.events();

@@ -22,7 +22,8 @@ class PurgingTest {
             world.runFor(5_000);
             cluster.nodes().subList(3, 6).forEach(cluster::markLeaving);
             cluster.members()
-                    .forEach(node -> node.machine().jumpWallClock(Duration.ofHours(20).toMillis()));
+                    .forEach(node ->
+                            node.machine().jumpWallClock(Duration.ofHours(20).toMillis()));
             world.runFor(30_000);
             purging.stopErasing();
 
