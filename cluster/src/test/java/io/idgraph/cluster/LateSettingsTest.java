@@ -1,9 +1,9 @@
 package io.idgraph.cluster;
 
-import io.idgraph.control.api.KeyScope;
-import io.idgraph.control.api.KeyHash;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -106,7 +106,8 @@ class LateSettingsTest extends BackupFixture {
     }
 
     private List<String> unconfirmedOfQuota(long identifiers) {
-        return cluster.call("n0", _ -> cluster.node("n0").metering().setQuota(tenant, limitOf(identifiers), Sent.ago(0)))
+        return cluster.call(
+                        "n0", _ -> cluster.node("n0").metering().setQuota(tenant, limitOf(identifiers), Sent.ago(0)))
                 .unconfirmedNodes();
     }
 

@@ -152,7 +152,10 @@ class WrongClocksTest {
         }
         fixture.cluster.world.runFor(20_000);
         fixture.cluster.write("n0", shop, link(1, "login:ada"));
-        assertThat(fixture.cluster.world.await(fixture.beginSnapshots(), 600_000).failures())
+        assertThat(fixture.cluster
+                        .world
+                        .await(fixture.beginSnapshots(), 600_000)
+                        .failures())
                 .hasSize(1);
 
         fixture.cluster.call("n0", _ -> fixture.cluster.administration("n0").decommission("n5"));

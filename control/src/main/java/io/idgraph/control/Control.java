@@ -1,6 +1,5 @@
 package io.idgraph.control;
 
-import io.idgraph.control.node.KeyLease;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Directory;
@@ -28,6 +27,7 @@ import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
 import io.idgraph.control.node.Gathering;
 import io.idgraph.control.node.Heartbeats;
+import io.idgraph.control.node.KeyLease;
 import io.idgraph.control.node.LeaderlessWatch;
 import io.idgraph.control.node.LoadMeter;
 import io.idgraph.control.node.LocalAdministration;

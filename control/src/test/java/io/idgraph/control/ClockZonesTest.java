@@ -1,7 +1,5 @@
 package io.idgraph.control;
 
-import io.idgraph.simulated.NetworkConditions;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,10 +7,12 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,7 +110,8 @@ class ClockZonesTest {
     void aNodeThatHasJustBecomeReadyIsSureOfTheTime(int restarted) {
         cluster.up(restarted < 5 ? 3 : 5);
         world.machines().forEach(Machine::kill);
-        List<String> nodes = IntStream.range(0, restarted).mapToObj(i -> "n" + i).toList();
+        List<String> nodes =
+                IntStream.range(0, restarted).mapToObj(i -> "n" + i).toList();
         for (String node : nodes) {
             cluster.start(node);
             world.runFor(node.equals(nodes.getLast()) ? 0 : 130);
@@ -133,7 +134,8 @@ class ClockZonesTest {
         world.runFor(590_000);
         world.network().setConditions(new NetworkConditions(300_000, 300_000, 0, 0, 1, 1));
 
-        assertThat(world.runUntil(() -> cluster.control("n0").health().sureMillis().isEmpty(), 30_000))
+        assertThat(world.runUntil(
+                        () -> cluster.control("n0").health().sureMillis().isEmpty(), 30_000))
                 .isFalse();
     }
 

@@ -104,6 +104,9 @@ class DirectoryTest {
         cluster.start("n4");
 
         assertThat(tenantAt("n4", "shop")).isEqualTo(shop);
+        assertThat(cluster.failureOf("n4", admin -> admin.key(KEY))).isEqualTo(Failure.UNAVAILABLE);
+        List.of("n2", "n3").forEach(cluster::start);
+        world.runFor(2_000);
         assertThat(keyAt("n4", KEY).scope()).isEqualTo(KeyScope.WRITE);
         assertThat(cluster.control("n4").directory().nodesOf(shop.home())).isNotEmpty();
         assertThat(cluster.failureOf("n4", admin -> admin.key(KeyHash.of("unknown"))))

@@ -6,10 +6,10 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;
-import io.idgraph.rpc.Failure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -159,7 +159,9 @@ class KeyLeaseTest {
         List<String> left = nodes.stream()
                 .filter(node -> !controlGroup().subList(0, 2).contains(node))
                 .toList();
-        nodes.stream().filter(node -> !left.contains(node)).forEach(node -> world.machine(node).kill());
+        nodes.stream()
+                .filter(node -> !left.contains(node))
+                .forEach(node -> world.machine(node).kill());
         assertAlwaysAccept(left, 120_000);
 
         left.forEach(node -> world.machine(node).kill());
@@ -167,14 +169,17 @@ class KeyLeaseTest {
         assertThat(cluster.failureOf(left.getFirst(), admin -> admin.key(KEY))).isNull();
         world.runFor(1_000);
         assertAlwaysAccept(left, 60_000);
-        assertThat(left).allMatch(node -> cluster.control(node).health().sureMillis().isPresent());
+        assertThat(left)
+                .allMatch(node -> cluster.control(node).health().sureMillis().isPresent());
     }
 
     @Test
     void soDoesALargeOneWithAThirdOfItsNodesDownAndFewMessages() {
         start(1, MANY);
         List<String> left = others().subList(0, MANY * 2 / 3);
-        nodes.stream().filter(node -> !left.contains(node)).forEach(node -> world.machine(node).kill());
+        nodes.stream()
+                .filter(node -> !left.contains(node))
+                .forEach(node -> world.machine(node).kill());
         world.runFor(10_000);
         long before = world.network().messagesSent();
         assertAlwaysAccept(left, 60_000);

@@ -1,9 +1,9 @@
 package io.idgraph.cluster.api;
 
-import java.util.List;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.TimeLimit;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;

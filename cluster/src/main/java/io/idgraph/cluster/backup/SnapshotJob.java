@@ -1,6 +1,5 @@
 package io.idgraph.cluster.backup;
 
-import io.idgraph.cluster.archive.SnapshotId;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
@@ -8,6 +7,7 @@ import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.TenantEntry;
@@ -60,7 +60,10 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
     private CompletableFuture<SavedSnapshot> takeLone(TenantEntry tenant, Archive archive, long cluster) {
         // Nothing is pruned there, so any clock will do.
         var id = SnapshotId.begin(
-                cluster, tenant.lineage().id(), context.directory().lateMillis(), context.loop().random());
+                cluster,
+                tenant.lineage().id(),
+                context.directory().lateMillis(),
+                context.loop().random());
         return context.taker()
                 .take(tenant, archive.url(), id, LogExtent.UNKNOWN, false)
                 .thenApply(SnapshotManifest::saved);

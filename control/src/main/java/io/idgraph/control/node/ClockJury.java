@@ -62,9 +62,7 @@ final class ClockJury {
         List<CompletableFuture<Void>> answers =
                 jurors.stream().map(juror -> hear(juror, voices)).toList();
         List<String> zones = jurors.stream().map(NodeInfo::zone).toList();
-        Futures.onSuccess(
-                Futures.all(answers),
-                _ -> takeVerdict.accept(new ClockVote(voices, zones)));
+        Futures.onSuccess(Futures.all(answers), _ -> takeVerdict.accept(new ClockVote(voices, zones)));
     }
 
     private CompletableFuture<Void> hear(NodeInfo juror, List<ClockVote.Voice> voices) {

@@ -6,10 +6,10 @@ import io.idgraph.control.api.ClusterLevel;
 import io.idgraph.control.api.Feature;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.control.message.Ask;
-import io.idgraph.rpc.Futures;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashSet;
@@ -64,6 +64,7 @@ public final class KeyLease {
         this.link = link;
         firstContact = news.informed();
         confirmedAt = loop.millis() - LEASE_MILLIS;
+        isRequired = Feature.KEY_LEASE.isOnAt(level.current());
     }
 
     public void start() {
@@ -156,9 +157,8 @@ public final class KeyLease {
     }
 
     private List<String> peersToAsk() {
-        List<String> peers = nodes().stream()
-                .filter(node -> !node.equals(link.localNode()))
-                .toList();
+        List<String> peers =
+                nodes().stream().filter(node -> !node.equals(link.localNode())).toList();
         if (peers.size() < NODES_ASKED_MAX || (isFirstLoop() && loop.random().nextInt(peers.size()) < FEW)) {
             return peers;
         }

@@ -1,13 +1,13 @@
 package io.idgraph.control.node;
 
-import java.util.stream.Stream;
-import java.util.OptionalLong;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,9 @@ public final class Readiness implements NodeHealth {
 
     @Override
     public @Nullable String whyNotReady() {
-        return leaving ? "this node is stopping" : isCutOff() ? CUT_OFF : lease.hasLapsed() ? KeyLease.LAPSED : obstacle;
+        return leaving
+                ? "this node is stopping"
+                : isCutOff() ? CUT_OFF : lease.hasLapsed() ? KeyLease.LAPSED : obstacle;
     }
 
     @Override
