@@ -66,10 +66,11 @@ final class ImportReport implements Importer.Listener {
     public void gaveUp(String tenant, long rows, IdgraphException cause) {
         terminal.remark(String.format(
                 Locale.ROOT,
-                "%s: its last %,d rows may not have been saved (%s). Give it room, and import again.",
+                "%s: its last %,d rows may not have been saved (%s).%s",
                 tenant,
                 rows,
-                cause.code()));
+                cause.code(),
+                cause.lacksRoom() ? " Give it room, and import again." : ""));
     }
 
     private static String placeOf(String part, long line) {
