@@ -4,12 +4,14 @@ import { count, mebibytes, number, time } from "./text.js";
 import { announce, badge, card, errorNotice, facts, hint, notice, row } from "./widgets.js";
 
 /**
- * @import { Cluster, Group, Shard } from "./api.js"
+ * @import { Backups, Cluster, Group, Shard } from "./api.js"
  * @import { View } from "./view.js"
  * @import { Tone } from "./widgets.js"
  */
 
 const REFRESH_MS = 2000;
+const BACKUPS_REFRESH_MS = 5000;
+const MOST_TENANTS_LISTED = 3;
 const LATE_MS = 3000;
 const MOST_SHARDS_LISTED = 200;
 
@@ -22,6 +24,7 @@ export async function clusterPage(view) {
     return [notice("neutral", "This page needs the cluster's admin key", "Other keys see only tenants.")];
   }
   const verdict = html("div", {}, hint("Loading…"));
+  const backups = html("div");
   const details = html("div", { class: "stack" });
 
   async function refresh() {
@@ -43,8 +46,37 @@ export async function clusterPage(view) {
     setTimeout(refresh, REFRESH_MS);
   }
 
+  /** Apart from the rest, since it waits for the control group and every shard. */
+  async function refreshBackups() {
+    if (!view.left.aborted) {
+      const unknown = () => notice("warning", "The state of backups is unknown", "The cluster did not tell it.");
+      announce(backups, await view.session.api.backups().then(judgeBackups, unknown));
+      setTimeout(refreshBackups, BACKUPS_REFRESH_MS);
+    }
+  }
+
   void refresh();
-  return [verdict, details];
+  void refreshBackups();
+  return [verdict, backups, details];
+}
+
+/** @param {Backups} backups */
+function judgeBackups({ state, url, keys_archived, tenants }) {
+  if (state !== "on") {
+    const why = state === "off" ? "The cluster has no archive." : `The cluster only reads ${url}, since its restore.`;
+    return notice("warning", "Not backed up", why, "Run “idgraph backup set URL”.");
+  }
+  const lacking = tenants.filter(({ archived_to, error }) => archived_to === null || error !== null);
+  if (keys_archived && lacking.length === 0) {
+    return notice("good", "Backups are on", `The archive is ${url}.`);
+  }
+  return notice(
+    "warning",
+    "Backups are incomplete",
+    !keys_archived && "Names, keys and revocations are not archived yet.",
+    ...lacking.slice(0, MOST_TENANTS_LISTED).map(({ tenant, error }) => `${tenant}: ${error ?? "no snapshot yet"}.`),
+    "“idgraph backup status” has each tenant.",
+  );
 }
 
 /** @param {Cluster} cluster */

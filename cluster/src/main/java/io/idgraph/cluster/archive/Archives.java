@@ -65,8 +65,9 @@ public final class Archives {
 
     private Faults ownFaults() {
         if (faultsOf != setting().cluster()) {
-            faultsOf = setting().cluster();
-            faults = new Faults(loop);
+            BackupSetting own = setting();
+            faultsOf = own.cluster();
+            faults = new Faults(loop, () -> open(own.url()).has(ArchivePaths.claim(own.cluster())));
         }
         return faults;
     }

@@ -3,7 +3,10 @@ package io.idgraph.cluster.archive;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
 import io.idgraph.platform.StoreException;
+import io.idgraph.rpc.Futures;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Whether this node's writes or deletes in one archive are failing. */
@@ -14,16 +17,44 @@ final class Faults {
     /** A node that has stopped calling, since it leads nothing now, no longer knows. */
     private static final long REMEMBERED_MILLIS = 90_000;
 
+    private static final long PROBE_MILLIS = 2_000;
+
     private final Loop loop;
+    private final Supplier<CompletableFuture<Boolean>> isReadable;
     private final Streak writes = new Streak();
     private final Streak deletes = new Streak();
+    private boolean isProbing;
 
+    /** For an archive whose faults are listed nowhere. */
     Faults(Loop loop) {
+        this(loop, () -> CompletableFuture.completedFuture(true));
+    }
+
+    Faults(Loop loop, Supplier<CompletableFuture<Boolean>> isReadable) {
         this.loop = loop;
+        this.isReadable = isReadable;
     }
 
     void wrote(@Nullable StoreException failure) {
         writes.note(failure);
+        if (failure != null && !isProbing) {
+            isProbing = true;
+            probe(false);
+        }
+    }
+
+    /** A failed write may never be repeated. If reads failed too, the outage has ended once they work again. */
+    private void probe(boolean wasOut) {
+        Futures.whenDone(Futures.attempt(isReadable), (found, _) -> {
+            boolean isOut = !Boolean.TRUE.equals(found);
+            if (wasOut && !isOut) {
+                writes.note(null);
+            }
+            isProbing = isOut && writes.isFailing();
+            if (isProbing) {
+                loop.schedule(PROBE_MILLIS, () -> probe(true));
+            }
+        });
     }
 
     void deleted(@Nullable StoreException failure) {
@@ -81,6 +112,10 @@ final class Faults {
         @Nullable
         StoreException lasting(long until) {
             return until - firstAt < PATIENCE_MILLIS || isForgotten() ? null : last;
+        }
+
+        boolean isFailing() {
+            return last != null && !isForgotten();
         }
 
         private boolean isForgotten() {
