@@ -119,7 +119,7 @@ test("an operator answers an access request, erases, and lifts the suppression",
   await tab.open("Blocked");
   await tab.enter("Identifier to unsuppress", "login:ada");
   await tab.page.getByRole("dialog").getByRole("button", { name: "Unsuppress" }).click();
-  await tab.sees("Not suppressed");
+  await tab.sees("Suppression lifted");
 });
 
 test("a profile of several people is erased only after a second question", async (context) => {

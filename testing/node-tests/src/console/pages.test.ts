@@ -1,6 +1,9 @@
 // What the pages claim, how their forms read text, and where the keyboard's focus stays.
 
 import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { EVENTS_URL, Tab } from "./browser.js";
 import { ADA, browser, cluster, HOUR, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
@@ -65,7 +68,7 @@ test("the Unsuppress form reads pasted text", async (context) => {
   await tab.open("Blocked");
   await tab.enter("Identifier to unsuppress", "mailto:ada@example.com");
   await tab.page.getByRole("dialog").getByRole("button", { name: "Unsuppress" }).click();
-  await tab.sees("Not suppressed");
+  await tab.sees("Suppression lifted");
   await send(tenant, { ts: NEW_YEAR + 10 * HOUR, identifiers: ["email:ada@example.com", "cookie:new"] });
   assert.equal((await resolve(tenant, "cookie:new")).size, 2);
 });
@@ -203,4 +206,38 @@ test("Blocked has no form while it cannot tell which tenant of its name it shows
   await tab.open("Blocked");
   await tab.sees("This node did not answer");
   assert.equal(await tab.page.locator("main form").count(), 0);
+});
+
+test("an erasure lists what it suppressed, and an unsuppress says what it lifted", async (context) => {
+  const { tab } = await withLinks(context, "admin", ADA);
+  await tab.lookUp("device:tablet");
+  const erased = await tab.act("Erase and suppress device:tablet");
+  assert.deepEqual(erased.match(/^\w+:\S+$/gm)?.sort(), ["device:tablet", "email:ada@example.com", "login:ada"]);
+
+  await tab.open("Blocked");
+  for (const [typed, title] of [
+    ["email:ada@exmaple.com", "Nothing was lifted"],
+    ["email:ada@example.com", "Suppression lifted"],
+    ["email:ada@example.com", "Nothing was lifted"],
+  ] as const) {
+    await tab.enter("Identifier to unsuppress", typed);
+    await tab.page.getByRole("dialog").getByRole("button", { name: "Unsuppress" }).click();
+    const outcome = await tab.page.getByRole("dialog").locator(".notice").innerText();
+    assert.ok(outcome.startsWith(title) && outcome.includes("logins and emails"), outcome);
+    await tab.navigate(() => tab.closeDialog());
+  }
+});
+
+test("the Cluster page says whether the cluster is backed up", { timeout: 120_000 }, async (context) => {
+  const archive = await mkdtemp(join(tmpdir(), "idgraph-archive-"));
+  context.after(() => rm(archive, { recursive: true }));
+  const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
+  await tab.page.goto(`${cluster.url(0)}/console/#cluster`);
+  await tab.sees("Not backed up");
+
+  await cluster.call(0, "PUT", "/v1/backup", { url: archive });
+  await tab.sees("Backups are on");
+
+  await cluster.call(0, "DELETE", "/v1/backup");
+  await tab.sees("Not backed up");
 });

@@ -11,7 +11,9 @@
  * @typedef {{op: Op, id: string, identifiers: string[], ts?: number, suppress?: boolean,
  *   if_one_person?: boolean, if_profile?: string, if_version?: number}} Event
  * @typedef {{status: string, position?: number, held?: HeldPair[], reason?: string, message?: string, removed?: number,
- *   held_partners?: string[]}} Result
+ *   held_partners?: string[], suppressed?: string[]}} Result The console itself adds `suppressed`
+ * @typedef {{state: "on" | "read_only" | "off", url: string | null, keys_archived: boolean,
+ *   tenants: {tenant: string, archived_to: number | null, error: string | null}[]}} Backups
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
  * @typedef {{leader: string | null, replicas: string[]}} Group
  * @typedef {Group & {id: number, bytes: number}} Shard
@@ -74,6 +76,11 @@ export class Api {
   /** @returns {Promise<Cluster>} */
   cluster() {
     return this.call("/v1/cluster");
+  }
+
+  /** @returns {Promise<Backups>} */
+  backups() {
+    return this.call("/v1/backup");
   }
 
   /**

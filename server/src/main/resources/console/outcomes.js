@@ -2,6 +2,7 @@
 
 import { html } from "./dom.js";
 import { count, heldBecause, visible } from "./text.js";
+import { identifierLabel } from "./view.js";
 import { notice } from "./widgets.js";
 
 /**
@@ -32,9 +33,7 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
     return notice("warning", "Its outcome was lost", "A later suppression would stay. Unsuppress again to see.", saved);
   }
   if (op === "unsuppress") {
-    return result.status === "stale"
-      ? notice("warning", "Still suppressed", "Its suppression is dated later than this action.", saved)
-      : notice("good", "Not suppressed", saved);
+    return unsuppression(result, saved);
   }
   try {
     if (op === "block" || op === "unblock") {
@@ -46,8 +45,28 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
   }
 }
 
+/** @param {Result} result @param {string} saved */
+function unsuppression({ status, removed }, saved) {
+  if (status === "stale") {
+    return notice("warning", "Still suppressed", "Its suppression is dated later than this action.", saved);
+  }
+  const others =
+    "An erasure also suppresses the person's logins and emails. A link that names one of those is dropped until that is unsuppressed too.";
+  if (removed === 0) {
+    return notice(
+      "warning",
+      "Nothing was lifted",
+      "It was not suppressed. Check its type and its spelling.",
+      others,
+      saved,
+    );
+  }
+  // A cluster tells how many it lifted only once its upgrade is finalized.
+  return notice("good", removed ? "Suppression lifted" : "This identifier is not suppressed", others, saved);
+}
+
 /** @param {View} view @param {Result} result @param {string} saved */
-function erasure(view, { removed, held_partners: partners = [] }, saved) {
+function erasure(view, { removed, held_partners: partners = [], suppressed = [] }, saved) {
   if (removed === 0) {
     return notice("warning", "Nothing was removed", "No profile had this identifier any more.", saved);
   }
@@ -61,6 +80,8 @@ function erasure(view, { removed, held_partners: partners = [] }, saved) {
   return notice(
     left.length > 0 ? "warning" : "good",
     removed ? `Erased ${count(removed, "identifier")}` : "Erased",
+    suppressed.length > 0 && "These are suppressed. Note them, since they cannot be listed later:",
+    ...suppressed.map((identifier) => identifierLabel(identifier)),
     ...left,
     saved,
   );

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param message that cause in words
  * @param ignored the identifiers that were left out of a link
  * @param stillConnected for an unlink, whether other links keep its ends in one profile
- * @param removed for an erasure, how many identifiers went. A duplicate does not say
+ * @param removed for an erasure, how many identifiers went, and for an unsuppress, how many suppressions. A duplicate does not say
  * @param heldPartners for an erasure, the first 1,000 of those that only held pairs tied to them. They stay
  * @param profileId with {@code version} and {@code profileOf}, see {@link Tenant#sendWithProfiles}
  */

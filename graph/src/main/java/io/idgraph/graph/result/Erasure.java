@@ -6,7 +6,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 
 /**
- * What an erasure did.
+ * What an erasure removed. For an unsuppress, it counts the suppressions that were lifted.
  *
  * @param heldPartners those that only held pairs tied to the erased identifiers. They stay
  * @param truncated whether there are more of those

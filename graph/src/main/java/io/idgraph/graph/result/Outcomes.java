@@ -134,7 +134,7 @@ public final class Outcomes {
         return pairs;
     }
 
-    /** Null unless the event is an erasure that was applied. */
+    /** Null unless the event is an erasure that was applied, or such an unsuppress from the sixth edition on. */
     public @Nullable Erasure erasure(int event) {
         int start = index().offsets[event] + 1;
         return (bytes[start - 1] & ERASURE) == 0

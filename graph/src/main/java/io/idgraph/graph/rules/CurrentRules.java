@@ -14,6 +14,7 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.FormerHistory;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
@@ -69,13 +70,7 @@ final class CurrentRules implements Rulebook {
             }
             case UNBLOCK -> withBlocksListed(() -> unblock(event));
             case ERASE -> eraser().erase(event);
-            case UNSUPPRESS -> {
-                boolean liftedAll = true;
-                for (int i = 0; i < event.identifierCount(); i++) {
-                    liftedAll &= home.erasures().unsuppress(event.identifier(i), event.ts(), home.policy());
-                }
-                decision.outcomes().add(liftedAll ? Status.APPLIED : Status.STALE);
-            }
+            case UNSUPPRESS -> unsuppress(event);
             case CONCEAL -> {
                 claims.conceal(workspace.end(0), workspace.end(1));
                 decision.outcomes().add(Status.APPLIED);
@@ -118,6 +113,19 @@ final class CurrentRules implements Rulebook {
             }
         }
         decision.outcomes().add(anyStale ? Status.STALE : Status.APPLIED);
+    }
+
+    private void unsuppress(EventCursor event) {
+        long before = home.erasures().suppressions();
+        boolean liftedAll = true;
+        for (int i = 0; i < event.identifierCount(); i++) {
+            liftedAll &= home.erasures().unsuppress(event.identifier(i), event.ts(), home.policy());
+        }
+        if (liftedAll && home.edition().isAtLeast(Edition.SIXTH)) {
+            decision.outcomes().addErasure(new Erasure(before - home.erasures().suppressions(), List.of(), false));
+        } else {
+            decision.outcomes().add(liftedAll ? Status.APPLIED : Status.STALE);
+        }
     }
 
     /** Brings a profile of an earlier edition, and its twin, into this one's form. Nothing is judged. */

@@ -211,6 +211,10 @@ public final class Erasures {
                 .withSuppressionAt(ts));
     }
 
+    public long suppressions() {
+        return suppressed;
+    }
+
     /** Returns false if a newer suppression stays. One without a time, as a restore sends it, lifts any. */
     public boolean unsuppress(Identifier identifier, long ts, Policy policy) {
         Floor floor = floorOf(identifier.packed(), 0);

@@ -80,15 +80,10 @@ class LateEventsAfterErasureTest {
         goBackToBeforeASuppression(Edition.FIFTH, NOW);
     }
 
+    /** As after a restore by release 0.5.1. This one upgrades the tenant before it gives it the floors. */
     @Test
-    void oneThatHasGoneBackToBeforeItsUpgradeTakesItsFloorForThatTime() {
+    void oneThatGotItBeforeItsUpgradeTakesItsFloorForThatTime() {
         goBackToBeforeASuppression(Edition.FOURTH, NOW + 5);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the fourth edition cannot store that time", withExceptions = AssertionError.class)
-    void itTakesAnUnsuppressAtTheSuppressionsOwnTimeToo() {
-        goBackToBeforeASuppression(Edition.FOURTH, NOW);
     }
 
     private void goBackToBeforeASuppression(Edition then, long liftableFrom) {

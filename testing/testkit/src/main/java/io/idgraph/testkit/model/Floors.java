@@ -17,6 +17,10 @@ final class Floors {
         suppressed.merge(key, ts, Math::max);
     }
 
+    int suppressions() {
+        return suppressed.size();
+    }
+
     /** Returns false if a newer suppression stays. */
     boolean unsuppress(String key, long ts) {
         return suppressed.computeIfPresent(key, (_, since) -> since > ts ? since : null) == null;

@@ -226,11 +226,15 @@ public final class Model {
             case EXPIRE -> expire(event);
             case ERASE -> erase(event, keys);
             case UNSUPPRESS -> {
+                int before = floors.suppressions();
                 boolean liftedAll = true;
                 for (String key : keys) {
                     liftedAll &= floors.unsuppress(key, event.ts() == 0 ? Long.MAX_VALUE : event.ts());
                 }
-                yield Outcome.of(liftedAll ? Status.APPLIED : Status.STALE);
+                yield liftedAll
+                        ? new Outcome(
+                                Status.APPLIED, Map.of(), false, Set.of(), before - floors.suppressions(), Set.of())
+                        : Outcome.of(Status.STALE);
             }
             case CONCEAL -> Outcome.of(Status.APPLIED);
             case DETACH -> {
