@@ -133,8 +133,8 @@ public final class Tenant {
     }
 
     /**
-     * The same, with the profile of each saved link's first identifier, at or after its position. That is null if the identifier
-     * is unknown by then, or its lookup failed. It needs an {@code enrich} or admin key.
+     * The same, with the profile of each saved link's strongest identifier, at or after its position. {@link
+     * Result#profileOf} names that identifier. The ID is null if it is unknown by then, or its lookup failed. It needs an {@code enrich} or admin key.
      */
     public List<Result> sendWithProfiles(List<Event> events) {
         return send(EventFormat.NATIVE.request().with("profiles", true), events);
