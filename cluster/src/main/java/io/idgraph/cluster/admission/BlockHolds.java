@@ -1,7 +1,6 @@
 package io.idgraph.cluster.admission;
 
 import io.idgraph.cluster.shard.Siblings;
-import io.idgraph.control.api.Directory;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
@@ -26,14 +25,12 @@ final class BlockHolds {
 
     private final Loop loop;
     private final Calls calls;
-    private final Directory directory;
     private final AtomicLong bytesOnNode;
     private final Map<Long, Long> heldForPeers = new HashMap<>();
 
-    BlockHolds(Loop loop, Calls calls, Directory directory, Siblings siblings, LongSupplier ownRoom) {
+    BlockHolds(Loop loop, Calls calls, Siblings siblings, LongSupplier ownRoom) {
         this.loop = loop;
         this.calls = calls;
-        this.directory = directory;
         bytesOnNode = siblings.blockBytes();
         calls.serve(Method.HOLD_ROOM, (_, in) -> {
             long id = in.i64();

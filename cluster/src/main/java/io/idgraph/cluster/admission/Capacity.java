@@ -94,8 +94,7 @@ public final class Capacity {
         shards.setLargeAbove(
                 MemorySurvey.largeAbove(tableBytesMax, context.settings().heapBytesMax()));
         peers = new PeerRooms(loop, shards, calls, directory, siblings, lowBytes);
-        holds = new BlockHolds(
-                loop, calls, directory, siblings, () -> survey.ofSmall().forBlocks() - grownSinceSurvey());
+        holds = new BlockHolds(loop, calls, siblings, () -> survey.ofSmall().forBlocks() - grownSinceSurvey());
         calls.serve(Method.ASK_ROOM, (_, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();

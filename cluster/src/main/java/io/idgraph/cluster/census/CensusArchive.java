@@ -22,7 +22,6 @@ import io.idgraph.control.api.CensusResult.Finding;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Deletions;
-import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
@@ -48,7 +47,6 @@ final class CensusArchive {
     private final Archives archives;
     private final BackupCatalog backups;
     private final NewEras eras;
-    private final Directory directory;
     private final Deletions deletions;
     private final Censuses censuses;
 
@@ -65,7 +63,6 @@ final class CensusArchive {
         deletions = context.directory().deletions();
         censuses = context.directory().censuses();
         eras = new NewEras(context);
-        directory = context.directory();
     }
 
     /** One that no other restore has got or is seen to have leapt to, whatever the clocks say. It is 0 without an archive. */
