@@ -2,6 +2,7 @@ package io.idgraph.cluster.api;
 
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Feature;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -21,6 +22,7 @@ public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<
      * @param removalsArchivedTo no restore brings back what was erased or had expired by then
      * @param oldest of the snapshots that are kept
      * @param error why the last step for it failed
+     * @param hasLogSinceBirth whether a restore can also reach the positions before its oldest snapshot
      */
     public record Tenant(
             String name,
@@ -29,7 +31,17 @@ public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<
             long removalsArchivedTo,
             @Nullable SavedSnapshot oldest,
             @Nullable SavedSnapshot newest,
-            @Nullable String error) {
+            @Nullable String error,
+            boolean hasLogSinceBirth) {
+        /** The first position that a restore can reach, or null until there is a snapshot. */
+        public @Nullable Long archivedFrom() {
+            return oldest == null ? null : Long.valueOf(hasLogSinceBirth ? 1 : oldest.position());
+        }
+
+        private Tenant withLogSinceBirth(boolean has) {
+            return new Tenant(name, position, archivedTo, removalsArchivedTo, oldest, newest, error, has);
+        }
+
         private static Tenant read(ByteReader in) {
             return new Tenant(
                     in.string(),
@@ -38,7 +50,8 @@ public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<
                     in.varint(),
                     in.optional(SavedSnapshot::read),
                     in.optional(SavedSnapshot::read),
-                    in.optional(ByteReader::string));
+                    in.optional(ByteReader::string),
+                    false);
         }
 
         private void writeTo(ByteWriter out) {
@@ -51,10 +64,19 @@ public record BackupStatus(BackupSetting setting, boolean areKeysArchived, List<
     }
 
     public static BackupStatus read(ByteReader in) {
-        return new BackupStatus(BackupSetting.read(in), in.bool(), in.list(Tenant::read));
+        return new BackupStatus(
+                BackupSetting.read(in),
+                in.bool(),
+                in.list(Tenant::read).stream()
+                        .map(tenant -> tenant.withLogSinceBirth(in.hasMore() && in.bool()))
+                        .toList());
     }
 
-    public ByteWriter writeTo(ByteWriter out) {
-        return out.add(setting::writeTo).bool(areKeysArchived).list(tenants, Tenant::writeTo);
+    public ByteWriter writeTo(ByteWriter out, int level) {
+        out.add(setting::writeTo).bool(areKeysArchived).list(tenants, Tenant::writeTo);
+        if (Feature.BIRTHS_IN_BACKUP_STATUS.isOnAt(level)) {
+            tenants.forEach(tenant -> out.bool(tenant.hasLogSinceBirth()));
+        }
+        return out;
     }
 }

@@ -103,7 +103,9 @@ final class BackupLeader {
     private CompletableFuture<ByteWriter> answer(BackupAsk ask, ByteReader in) {
         var out = new ByteWriter();
         return switch (ask) {
-            case STATUS -> status().thenApply(status -> status.writeTo(out));
+            case STATUS ->
+                status().thenApply(status ->
+                        status.writeTo(out, context.directory().level()));
             case AWAIT_REGISTER ->
                 (duty == null
                                 ? completedFuture(false)

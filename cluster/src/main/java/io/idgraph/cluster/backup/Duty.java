@@ -128,7 +128,7 @@ final class Duty {
                             context.catalog().setting(),
                             register.isCurrent(),
                             schedule.tenants().stream()
-                                    .map(tenant -> tenant.status(bars))
+                                    .map(tenant -> tenant.status(bars, extents.unprunedFromMillis()))
                                     .sorted(Comparator.comparing(BackupStatus.Tenant::name))
                                     .toList());
                 });

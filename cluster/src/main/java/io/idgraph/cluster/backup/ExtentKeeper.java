@@ -23,6 +23,7 @@ final class ExtentKeeper {
 
     private long savedTotal;
     private long savedBound;
+    private long unprunedFromMillis = Long.MAX_VALUE;
     private boolean isUnmarked;
     private long checkAt = Long.MIN_VALUE;
     private boolean isMarked;
@@ -36,6 +37,11 @@ final class ExtentKeeper {
     /** Pruning may be what makes room for the record, so it also goes on once the bound is void. */
     boolean allowsPruningBefore(long millis) {
         return millis <= savedBound || isUnmarked;
+    }
+
+    /** See {@link Ends}. It is the end of time until the record has been read. */
+    long unprunedFromMillis() {
+        return unprunedFromMillis;
     }
 
     void checkSoon() {
@@ -59,6 +65,7 @@ final class ExtentKeeper {
                     ? (surveyed.total() == 0 ? 0 : retention.nowMillis())
                     : known.unprunedFromMillis();
             var next = new Ends(known.log().raisedTo(surveyed), Math.max(before, bound));
+            unprunedFromMillis = next.unprunedFromMillis();
             return isMarked && next.equals(known) ? completedFuture(null) : replaceWith(next);
         });
         Futures.whenDone(
@@ -80,6 +87,7 @@ final class ExtentKeeper {
             return completedFuture(null);
         }
         isMarked = false;
+        unprunedFromMillis = Long.MAX_VALUE;
         return record.unmark().thenRun(() -> isUnmarked = true);
     }
 

@@ -194,7 +194,7 @@ final class TenantBackup {
         return listing != null && needsRescue(listing) && context.loop().millis() - safeAt > millis;
     }
 
-    BackupStatus.Tenant status(BarKeeper bars) {
+    BackupStatus.Tenant status(BarKeeper bars, long unprunedFromMillis) {
         List<SavedSnapshot> saved = listing == null ? List.of() : listing.saved();
         SavedSnapshot newest = saved.isEmpty() ? null : saved.getLast();
         Long archivedTo = null;
@@ -210,7 +210,17 @@ final class TenantBackup {
                 newest,
                 awaitsListing()
                         ? "its snapshots have yet to be listed; ask again"
-                        : snapshots.failure != null ? snapshots.failure : upkeep.failure);
+                        : snapshots.failure != null ? snapshots.failure : upkeep.failure,
+                hasLogSinceBirth(saved, unprunedFromMillis));
+    }
+
+    /** A restored tenant was not born empty. The bound on pruning leads by over an hour, in which a first snapshot begins. */
+    private boolean hasLogSinceBirth(List<SavedSnapshot> saved, long unprunedFromMillis) {
+        return !saved.isEmpty()
+                && saved.getFirst().id().begunMillis() > unprunedFromMillis
+                && tenant.lineage().ancestors().isEmpty()
+                && home != null
+                && home.reachFrom(0) >= saved.getFirst().position();
     }
 
     private boolean needsRescue(SnapshotListing found) {

@@ -11,6 +11,9 @@ public enum Feature {
     /** A node takes keys only while its copy of the catalog was lately confirmed, if need be by its peers. */
     KEY_LEASE(Levels.THIRD),
 
+    /** The status of backups says which tenants have their whole log in the archive. */
+    BIRTHS_IN_BACKUP_STATUS(Levels.THIRD),
+
     /** A request to recover a tenant can accept that erasures are lost. */
     LOST_ERASURES_CONSENT(Levels.THIRD),
 

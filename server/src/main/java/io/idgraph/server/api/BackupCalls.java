@@ -121,11 +121,10 @@ record BackupCalls(BackupService backups) {
     }
 
     private static void write(JsonGenerator json, BackupStatus.Tenant tenant) throws IOException {
-        SavedSnapshot oldest = tenant.oldest();
         SavedSnapshot newest = tenant.newest();
         json.writeStringField("tenant", tenant.name());
         number(json, "position", tenant.position());
-        number(json, "archived_from", oldest == null ? null : oldest.position());
+        number(json, "archived_from", tenant.archivedFrom());
         number(json, "archived_to", tenant.archivedTo());
         number(json, "removals_archived_to", tenant.removalsArchivedTo());
         number(json, "snapshot_position", newest == null ? null : newest.position());
