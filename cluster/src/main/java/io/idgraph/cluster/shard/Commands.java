@@ -184,7 +184,7 @@ public final class Commands {
         }
     }
 
-    /** @param lookups those that were reported without numbers, as all are before level 3 */
+    /** The plain count is of those that were reported without numbers, as all are before level 3. */
     public record CountLookups(long lookups, List<CountedLookups.Range> ranges) {
         public static CountLookups read(ByteReader in) {
             return new CountLookups(in.varint(), in.hasMore() ? in.list(CountedLookups.Range::read) : List.of());
