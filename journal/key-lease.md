@@ -51,4 +51,13 @@ These were reasoned through, not built.
 
 ## Measured
 
-On simulated time, with 20 of 60 nodes and the control group dead, every other node took keys throughout.
+- On simulated time, with 20 of 60 nodes dead, the control group among them, every other node took keys throughout.
+- Five real nodes shared three cores with 120 writers of 2,000 new links a call, two backfills and a build. A write in
+  seven got 503 after two nodes of the control group were killed. All 357 calls with a tenant's key got 200, over 40
+  seconds with that group and 65 without.
+- On real nodes of two loops, two of five that were cut off together answered 503 after 25 seconds, on eight routes.
+
+## What went wrong
+
+A node took the lease to be off until its first tick, so a key that waited for the first heartbeat got 503. Five seeded
+tests failed once the new calls had shifted their schedules. Each had relied on a race going one way, and now arranges it.

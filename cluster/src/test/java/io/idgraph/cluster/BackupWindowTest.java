@@ -6,9 +6,11 @@ import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.ArchivePaths;
+import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.simulated.Machine;
@@ -131,6 +133,7 @@ class BackupWindowTest extends BackupFixture {
 
     private void assertPruned(long id, List<TenantEntry> tenants, long windowStart) {
         long oldest = windowStart;
+        List<LogExtent> unneeded = new ArrayList<>();
         for (TenantEntry tenant : tenants) {
             List<Long> before = snapshots(id, tenant).stream()
                     .map(snapshot -> snapshot.id().begunMillis())
@@ -138,10 +141,23 @@ class BackupWindowTest extends BackupFixture {
                     .toList();
             assertThat(before).hasSize(1);
             oldest = Math.min(oldest, before.getFirst());
+            unneeded.add(
+                    await(SnapshotManifest.fetch(archive, snapshots(id, tenant).getFirst()))
+                            .logBefore());
         }
         long tooOld = oldest - Duration.ofMinutes(90).toMillis();
         for (int shard : await(LogObjectName.shards(archive, id))) {
-            assertThat(await(LogObjectName.list(archive, id, shard))).noneMatch(name -> name.millis() < tooOld);
+            // An object that waited out an outage follows a snapshot which is dated long after it.
+            long firstNeeded = unneeded.stream()
+                    .mapToLong(log -> log.objectsOf(shard))
+                    .min()
+                    .orElseThrow();
+            List<LogObjectName> names = await(LogObjectName.list(archive, id, shard));
+            long keptFrom = names.stream()
+                    .filter(name -> name.sequence() == firstNeeded)
+                    .mapToLong(LogObjectName::millis)
+                    .reduce(tooOld, Math::min);
+            assertThat(names).noneMatch(name -> name.millis() < keptFrom);
         }
     }
 

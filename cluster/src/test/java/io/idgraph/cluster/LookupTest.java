@@ -186,8 +186,7 @@ class LookupTest {
         linkPeople(tenant);
         cluster.world.runFor(10_000);
         warmUp(tenant);
-        long before = cluster.write("n0", tenant, newcomers("early")).position(PEOPLE - 1);
-        cluster.world.runFor(300);
+        long before = writeUntilRenewal(tenant);
 
         Event[] backlog = IntStream.range(0, 2_900)
                 .mapToObj(person -> link(3, "login:late" + person, "cookie:late" + person))
@@ -251,6 +250,19 @@ class LookupTest {
         cluster.starve(_ -> true, group -> group != home);
         long position = cluster.write("n0", tenant, newcomers("late")).position(PEOPLE - 1);
         return new Undelivered(tenant, home, leader.equals("n0") ? "n1" : "n0", position);
+    }
+
+    /** Gives the last position, of which n1 has then heard by itself. Else it would go by the view of what comes next. */
+    private long writeUntilRenewal(TenantEntry tenant) {
+        long floor = lookUp("n1", tenant, "cookie:none", 1).resultNow().asOf();
+        long position;
+        int round = 0;
+        do {
+            position = cluster.write("n0", tenant, newcomers("early" + round++ + "-"))
+                    .position(PEOPLE - 1);
+            cluster.world.runFor(300);
+        } while (lookUp("n1", tenant, "cookie:none", 1).resultNow().asOf() == floor);
+        return position;
     }
 
     private static Event[] newcomers(String kind) {

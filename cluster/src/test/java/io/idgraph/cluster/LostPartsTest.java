@@ -36,16 +36,18 @@ class LostPartsTest extends LossFixture {
     void aRecoveryDoesNotFinishAnInterruptedDiscard() {
         TenantEntry tenant = tenantWithHistory(1);
         String id = idOf(tenant, "cookie:kept");
-        String leader = cluster.leaderOfHome(tenant);
         new FaultyPeer(cluster.world)
                 .send(
                         Method.STOP_HOME,
                         new Address(tenant.home(), tenant.id()).request().i64(tenant.seed()));
         cluster.awaitSetAside(true);
-        String gateway = others(leader).getFirst();
+        // That node does the work.
+        String gateway =
+                cluster.call("n0", _ -> cluster.administration("n0").cluster()).controlLeader();
         Futures.detach(cluster.service(gateway).recover(tenant, RecoveryRequest.DISCARD));
         assertThat(cluster.world.runUntil(
-                        () -> cluster.node(leader).loads().stream()
+                        () -> cluster.nodeMachines().stream()
+                                .flatMap(machine -> cluster.node(machine.name()).loads().stream())
                                 .flatMap(shard -> shard.tenants().stream())
                                 .anyMatch(load -> load.tenant() != tenant.id()),
                         5_000))

@@ -137,6 +137,7 @@ class ForkTest {
         forked.world.runFor(2_000);
         restore.run();
         forked.world.network().setFilter(sent -> sent.lane() != Lane.REPLICATION || !concernsNewerNode(sent));
+        forked.world.runFor(seed * 53L); // The race depends on when the newer node next calls.
         FOUNDERS.forEach(forked::start);
         forked.world.runFor(30_000);
         forked.world.network().setFilter(_ -> true);

@@ -59,7 +59,9 @@ class MembershipTest {
 
     @Test
     void aDecommissionedNodeStaysOutOnABackupFromBeforeThat() {
-        Runnable restore = cluster.up(4).backUp(List.of("n3"), false);
+        cluster.up(4);
+        world.runFor(1_000); // Until it has saved that it joined, its disk is as good as a new one.
+        Runnable restore = cluster.backUp(List.of("n3"), false);
         cluster.up(4).ask("n0", admin -> admin.decommission("n3"));
         cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
 
