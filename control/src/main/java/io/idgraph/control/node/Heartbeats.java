@@ -1,7 +1,6 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.ControlSettings;
-import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.LeaderRoster;
@@ -148,7 +147,7 @@ public final class Heartbeats {
         calling = true;
         Consumer<ByteWriter> body = out -> {
             out.add(report.withLoad(load)::writeTo).i32(roster.checksum());
-            if (load != null && copy.catalog().level() >= Levels.SECOND) {
+            if (load != null) {
                 load.writeIdentifiers(out);
             }
         };
