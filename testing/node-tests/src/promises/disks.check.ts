@@ -119,6 +119,7 @@ test("three nodes through reboots and snapshots", async (context) => {
     }
     await nodes.markRestored(...nodes.all());
     await nodes.up();
+    await nodes.forgoArchive("whole");
     await trial.readLostPositions();
     trial.resume();
   });

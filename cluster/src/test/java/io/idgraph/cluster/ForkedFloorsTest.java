@@ -50,6 +50,7 @@ class ForkedFloorsTest extends ColdRestoreFixture {
         save(operator(Op.UNSUPPRESS, "u", 6, "login:ada"));
         setArchive(ARCHIVE);
         setArchive("/other");
+        upgradeAndFinalize();
 
         recover("shop", WITH_LOSS.acceptingLostErasures());
         save(link(9, "login:ada"));
