@@ -92,12 +92,12 @@ class RetriedCallsTest {
                 Named.of("a key", (client, name) -> client.tenant(name).keys().create("admin", "")),
                 Named.of("a writer", (client, name) -> {
                     try (var writer = client.tenant(name).writer()) {
-                        var unused = writer.add(LINK);
+                        var _ = writer.add(LINK);
                     }
                 }),
                 Named.of("a writer for many", (client, name) -> {
                     try (var writer = client.writer()) {
-                        var unused = writer.add(name, LINK);
+                        var _ = writer.add(name, LINK);
                     }
                 }));
     }
