@@ -45,7 +45,7 @@ groups:
           summary: This node cannot serve. GET /readyz gives the reason.
 
       - alert: IdgraphStuck
-        expr: idgraph_problems{kind=~"stalled_shard|tenant_set_aside|census_waiting|keys_suspended|restore_needs_archive"} > 0
+        expr: idgraph_problems{kind=~"stalled_shard|tenant_set_aside|census_waiting|keys_suspended|restore_needs_archive|archive_awaited|forked_history"} > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -60,7 +60,7 @@ groups:
           summary: The archive is failing, so a restore would miss data. Run idgraph status and idgraph backup status.
 
       - alert: IdgraphProblem
-        expr: idgraph_problems{kind!~"stalled_shard|tenant_set_aside|census_waiting|keys_suspended|restore_needs_archive|archive_.*|backup_behind"} > 0
+        expr: idgraph_problems{kind!~"stalled_shard|tenant_set_aside|census_waiting|keys_suspended|restore_needs_archive|forked_history|archive_.*|backup_behind"} > 0
         for: 2m
         labels: {severity: warning}
         annotations:

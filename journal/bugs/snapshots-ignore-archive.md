@@ -1,4 +1,4 @@
-# No census follows unmarked snapshots (partly open)
+# No census follows unmarked snapshots
 
 - **Found by** the developers, as a second home that goes unseen. A model testing rolled-back disks showed on real nodes that the archive is ignored too.
 - **It showed** when every disk went back unmarked: a tenant served without an archived link and erasure.
@@ -9,5 +9,5 @@
 - **Fix:** after a doubt a shard counts its log objects again. At level 2 it now reads those that it does not remember, and sets aside each home that has leapt over one of their positions. Its recovery takes the archive's history.
 - **A first version** still archived what such a home had taken since. That passed for the newest history, and the recovery was called exact.
 - **Then:** [the catalog is compared too](unmarked-snapshots-miss-later-folder.md), and a census follows if it has gone back.
-- **Left:** tenants serve until the archive has answered, since a wait would make every power loss depend on it. A snapshot in that time hides the lost history. If the archive shows no change of the catalog, nothing looks for a second home.
-- **Test:** `UnmarkedSnapshotsTest`. `itServesNothingUntilTheArchiveHasAnswered` is expected to fail.
+- **Since then** tenants [wait for the archive's answer](second-history-was-ignored.md).
+- **Test:** `UnmarkedSnapshotsTest`.

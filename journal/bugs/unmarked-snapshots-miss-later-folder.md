@@ -10,5 +10,5 @@
 - **Rejected.** The mark `closed` is no sign, since it is written before the change, which a power loss can undo.
 - **Cost.** At level 2, one object, one control entry and one call. After such a finding the cluster lists `no_backup` until `backup set`. That also
   follows a drill on unmarked clones that wrote to the same folder.
-- **Left.** Keys and tenants serve until the archive has answered. Without an archive, or at level 1, nothing tells the snapshots [from a power loss](../disks-that-look-alike.md).
+- **Left.** Keys and tenants served until the archive had answered, and [now wait](second-history-was-ignored.md). Without an archive, or at level 1, nothing tells the snapshots [from a power loss](../disks-that-look-alike.md).
 - **Test.** `UnmarkedCatalogTest`. The drills use unmarked snapshots only without an archive, so they show only that there is no false alarm.

@@ -190,6 +190,7 @@ public final class Node {
                 replicas,
                 shards);
         control.reportProblems(backups::problems);
+        control.onVouch(backups::vouch);
 
         new ShardCensus(homes, shards, sequencers).start(calls);
         var census = new CensusTaker(homes, archives);

@@ -54,6 +54,17 @@ abstract class LossFixture {
         cluster.startStopped();
     }
 
+    /** Once the groups have their leaders, and with them their doubts. */
+    void vouchForAll() {
+        cluster.world.runFor(5_000);
+        vouch("n0", "n1", "n2");
+    }
+
+    void vouch(String... nodes) {
+        cluster.call("n0", _ -> cluster.administration("n0").vouch(List.of(nodes)));
+        cluster.world.runFor(2_000);
+    }
+
     void goBackToStarvedNode() {
         cluster.world.runFor(1000);
         cluster.nodeMachines().forEach(Machine::kill);

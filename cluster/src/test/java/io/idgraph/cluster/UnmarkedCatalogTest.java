@@ -145,6 +145,7 @@ class UnmarkedCatalogTest extends LossFixture {
         cluster.world.runFor(30_000);
         cluster.world.store(ARCHIVE).setUnreachable(true);
         rebootOn(snapshots);
+        vouchForAll();
         meanwhile.run();
         cluster.world.store(ARCHIVE).setUnreachable(false);
         cluster.world.runFor(90_000);

@@ -8,7 +8,6 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.simulated.Drive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk goes back, and only the archive has a later write. */
 class UnmarkedSnapshotsTest extends LossFixture {
@@ -42,9 +41,10 @@ class UnmarkedSnapshotsTest extends LossFixture {
     }
 
     @Test
-    void whatItTookWhileTheArchiveWasSilentIsNotDroppedUnasked() {
+    void whatItTookOnAFalseWordIsNotDroppedUnasked() {
         cluster.world.store(ARCHIVE).setUnreachable(true);
         rebootOn(snapshots);
+        vouchForAll();
         write(tenant, "cookie:since");
         cluster.world.store(ARCHIVE).setUnreachable(false);
 
@@ -53,9 +53,6 @@ class UnmarkedSnapshotsTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a power loss must not make tenants wait for the archive",
-            withExceptions = AssertionError.class)
     void itServesNothingUntilTheArchiveHasAnswered() {
         cluster.world.store(ARCHIVE).setUnreachable(true);
         rebootOn(snapshots);

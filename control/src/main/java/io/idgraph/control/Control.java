@@ -25,6 +25,7 @@ import io.idgraph.control.node.CatalogFile;
 import io.idgraph.control.node.CatalogGuide;
 import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
+import io.idgraph.control.node.ForkWatch;
 import io.idgraph.control.node.Gathering;
 import io.idgraph.control.node.Heartbeats;
 import io.idgraph.control.node.KeyLease;
@@ -100,6 +101,7 @@ public final class Control {
     private @Nullable Replicas replicas;
     private @Nullable Coordinator coordinator;
     private @Nullable LeaderRequests leaderRequests;
+    private Consumer<List<String>> onVouch = _ -> {};
     private FreedNames.Fence fence = (_, _) -> CompletableFuture.completedFuture(null);
 
     /**
@@ -130,6 +132,9 @@ public final class Control {
             platform.network().learn(LoopIds.nodeOf(self.id()), self.address());
         }
         link = new ControlLink(loop, calls, copy, this.seeds);
+        var forks = new ForkWatch(loop, copy, link, () -> coordinator != null && coordinator.isLeading());
+        screen.reportForksTo(forks::met);
+        problems.addSource(forks::problems);
         meter = new LoadMeter(loop);
         clock = new ClusterClock(loop, self.zone());
         news = new PeerNews(loop, copy, link);
@@ -188,6 +193,11 @@ public final class Control {
     /** To be called before the start. Without one, the shards are taken to hold nothing. */
     public void fenceTenantsBy(FreedNames.Fence ofShards) {
         fence = ofShards;
+    }
+
+    /** The listener gets all the nodes of each word that the operator gives for this one. */
+    public void onVouch(Consumer<List<String>> listener) {
+        onVouch = listener;
     }
 
     public void start(Replicas replicas, GroupCalls groupCalls, ShardLoad.Source loads) {
@@ -307,7 +317,8 @@ public final class Control {
                         Update.write(copy.catalog(), knownVersion).list(problems.reported(), Problem::writeTo));
             case STALLS, ACCEPT_LOSS, VOUCH -> {
                 ByteWriter out = Update.write(copy.catalog(), knownVersion);
-                StallSurvey.answer(ask, in, Objects.requireNonNull(replicas), copy.catalog(), loop.millis(), out);
+                StallSurvey.answer(
+                        ask, in, Objects.requireNonNull(replicas), copy.catalog(), onVouch, loop.millis(), out);
                 yield CompletableFuture.completedFuture(out);
             }
             default -> requireLeading().answer(ask, knownVersion, in);

@@ -110,7 +110,8 @@ class LeftoversTest {
         Lists.writeShards(List.of(1), order);
         Lists.writeNodes(List.of(), order);
         order.list(List.<Stall>of(), Stall::write);
-        StallSurvey.answer(Ask.ACCEPT_LOSS, order.reader(), cluster.replicas("n0"), new Catalog(), 0, new ByteWriter());
+        StallSurvey.answer(
+                Ask.ACCEPT_LOSS, order.reader(), cluster.replicas("n0"), new Catalog(), _ -> {}, 0, new ByteWriter());
     }
 
     private boolean hasTwoHistories() {

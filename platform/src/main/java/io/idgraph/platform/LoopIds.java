@@ -62,4 +62,9 @@ public final class LoopIds {
         int mark = loop.indexOf(MARK);
         return mark < 0 ? loop.length() : mark;
     }
+
+    /** Whether a majority of the loops run on these nodes. */
+    public static boolean areMostOn(List<String> loops, List<String> nodes) {
+        return 2 * loops.stream().filter(loop -> nodes.contains(nodeOf(loop))).count() > loops.size();
+    }
 }

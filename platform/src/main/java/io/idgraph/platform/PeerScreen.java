@@ -16,6 +16,9 @@ public interface PeerScreen {
     @Nullable
     Objection objectionTo(String peer, ByteReader description, boolean wasDialed);
 
+    /** The screen of a peer that this one would have let in has an objection of this kind. */
+    default void refusedBy(String peer, String kind) {}
+
     /** Whether messages of this lane may be exchanged with the peers that were let in. */
     boolean passes(Network.Lane lane);
 

@@ -17,12 +17,15 @@ import picocli.CommandLine.Parameters;
         name = "vouch",
         description = {
             "Give your word that these rebooted nodes' disks have not gone back, so that their shards stop waiting for"
-                    + " an absent node.",
+                    + " an absent node or a silent archive.",
             "Nothing is lost if that is true. If one was restored from a snapshot, acknowledged events may be."
         })
 public final class VouchCommand implements Callable<Integer> {
     /** A shard that still cannot elect a leader says so after two seconds. */
     private static final Duration SETTLING = Duration.ofSeconds(3);
+
+    /** The other wait that a word ends. */
+    private static final String ARCHIVE_AWAITED = "archive_awaited";
 
     @Parameters(paramLabel = "NODE", arity = "1..*", description = "The IDs of running nodes.")
     private List<String> nodes = List.of();
@@ -45,10 +48,16 @@ public final class VouchCommand implements Callable<Integer> {
         Thread.sleep(SETTLING);
         List<Stalls.Stall> stalls = client.stalls().stalls();
         stalls.forEach(stall -> terminal.say(nameOf(stall.id()) + " still waits: " + stall.explanation()));
-        if (stalls.isEmpty()) {
+        List<String> holds = client.cluster().problems().stream()
+                .filter(problem -> problem.kind().equals(ARCHIVE_AWAITED))
+                .map(problem -> "Still waiting: " + problem.message())
+                .distinct()
+                .toList();
+        holds.forEach(terminal::say);
+        if (stalls.isEmpty() && holds.isEmpty()) {
             terminal.say("No shard is waiting.");
         }
-        return stalls.isEmpty() && unreached.isEmpty() ? Exit.OK : Exit.FAILED;
+        return stalls.isEmpty() && holds.isEmpty() && unreached.isEmpty() ? Exit.OK : Exit.FAILED;
     }
 
     static String nameOf(int group) {

@@ -152,7 +152,7 @@ final class Duty {
     }
 
     List<Problem> problems() {
-        return Stream.of(schedule.problems(), findings.problems(), pruner.problems())
+        return Stream.of(register.problems(), schedule.problems(), findings.problems(), pruner.problems())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -7,6 +7,7 @@ import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.Rollback;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -23,13 +24,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a power loss from snapshots that nobody marked, by a register or a later setting that the catalog never had. The
- * cluster then counts as restored: it only reads its archive, and takes a census.
+ * cluster then counts as restored: it only reads its archive, and takes a census. Keys wait for the answer.
  */
 final class ForgottenCatalog {
     private final BackupContext context;
     private final Archive archive;
     private final long cluster;
-    private boolean isRuledOut;
+    /** The version at the last loss that was found to be harmless. */
+    private long ruledOutAt;
 
     ForgottenCatalog(BackupContext context, Archive archive, long cluster) {
         this.context = context;
@@ -40,16 +42,17 @@ final class ForgottenCatalog {
     /** Must succeed before a register is saved, since that would replace the evidence. */
     CompletableFuture<Void> ruleOut() {
         OptionalLong atLoss = context.directory().censuses().restoredVersion();
-        if (isRuledOut || atLoss.isEmpty()) {
+        if (atLoss.isEmpty() || atLoss.getAsLong() == ruledOutAt) {
             return completedFuture(null);
         }
-        return hasGoneBack(atLoss.getAsLong()).thenCompose(hasGoneBack -> {
-            isRuledOut = !hasGoneBack;
-            return isRuledOut
-                    ? completedFuture(null)
-                    : report().thenCompose(_ -> ServiceException.failed(
-                            Failure.UNAVAILABLE, "the cluster's disks are older than its archive"));
-        });
+        long version = atLoss.getAsLong();
+        return hasGoneBack(version)
+                .thenCompose(hasGoneBack -> hasGoneBack
+                        ? report().thenCompose(_ -> ServiceException.failed(
+                                Failure.UNAVAILABLE, "the cluster's disks are older than its archive"))
+                        : context.catalog()
+                                .endComparison(version, context.deadline())
+                                .thenRun(() -> ruledOutAt = version));
     }
 
     /** Once the catalog has saved a register since its loss, any other history is that of a clone. */
@@ -71,9 +74,8 @@ final class ForgottenCatalog {
     private CompletableFuture<Void> report() {
         return lastWritten(context.catalog().setting(), new HashSet<>())
                 .thenCompose(last -> revokeAsIn(last)
-                        .thenCompose(_ -> positionsKept())
-                        .thenApply(kept ->
-                                new Rollback(cluster, last, last.cluster() == cluster ? new TreeMap<>() : kept)))
+                        .thenCompose(_ -> positionsKept(last.cluster() == cluster))
+                        .thenApply(kept -> new Rollback(cluster, last, kept)))
                 .thenCompose(rollback -> context.directory().censuses().noteRollback(rollback, context.deadline()));
     }
 
@@ -96,7 +98,12 @@ final class ForgottenCatalog {
                 .exceptionally(Futures.fallingBackTo(() -> null));
     }
 
-    private CompletableFuture<SortedMap<Integer, Long>> positionsKept() {
+    /**
+     * @param isOwnFolder then the log there may be a home's own since its leap. So only the shards count that have not served
+     *     since. The others have compared their own logs
+     */
+    private CompletableFuture<SortedMap<Integer, Long>> positionsKept(boolean isOwnFolder) {
+        boolean knowsDoubts = Feature.HISTORY_HOLDS.isOnAt(context.directory().level());
         SortedMap<Integer, Long> kept = new TreeMap<>();
         return Sweep.over(
                         context.directory().shards(),
@@ -104,9 +111,11 @@ final class ForgottenCatalog {
                                 .toLeader(
                                         shard,
                                         Method.LIST_POSITIONS_KEPT,
-                                        new ByteWriter().varint(shard),
+                                        knowsDoubts
+                                                ? new ByteWriter().varint(shard).bool(isOwnFolder)
+                                                : new ByteWriter().varint(shard),
                                         context.deadline())
                                 .thenAccept(reply -> reply.list(one -> kept.put(one.smallVarint(), one.varint()))))
-                .thenApply(_ -> kept);
+                .thenApply(_ -> isOwnFolder && !knowsDoubts ? new TreeMap<>() : kept);
     }
 }

@@ -31,19 +31,19 @@ record HomeLogs(Shards shards) {
         });
         calls.serve(
                 Method.LIST_POSITIONS_KEPT,
-                (_, in) ->
-                        CompletableFuture.completedFuture(positionsKept(shards.leaderEvenIfClosed(in.smallVarint()))));
+                (_, in) -> CompletableFuture.completedFuture(
+                        positionsKept(shards.leaderEvenIfClosed(in.smallVarint()), in.hasMore() && in.bool())));
     }
 
     /** Where each home was before its latest leap. Throws until the shard has compared itself with its archived log. */
-    private static ByteWriter positionsKept(Shard shard) {
+    private static ByteWriter positionsKept(Shard shard, boolean onlyInDoubt) {
         if (!shard.isClosed() && !shard.histories().archived().isCounted()) {
             throw new ServiceException(Failure.UNAVAILABLE, "shard " + shard.id() + " has yet to read the archive");
         }
         Map<Integer, Long> kept = new TreeMap<>();
         for (TenantReplica tenant : shard.tenants()) {
             HomeReplica home = tenant.ownership().activeOrLeaving();
-            if (home != null && tenant.whySetAside() == null) {
+            if (home != null && tenant.whySetAside() == null && (shard.isInDoubt() || !onlyInDoubt)) {
                 kept.put(tenant.ref().id(), positionBeforeLeap(home));
             }
         }

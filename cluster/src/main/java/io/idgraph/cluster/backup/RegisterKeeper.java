@@ -7,6 +7,8 @@ import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ final class RegisterKeeper {
     private final BackupContext context;
     private final Archive archive;
     private final long cluster;
+    private final long beganAt;
     private final StrayMarks strayMarks;
     private final ForgottenCatalog forgotten;
     private final Set<Long> rivals = new HashSet<>();
@@ -52,6 +55,7 @@ final class RegisterKeeper {
         this.context = context;
         archive = destination.archive();
         cluster = destination.cluster();
+        beganAt = context.loop().millis();
         strayMarks = new StrayMarks(context, archive, cluster);
         forgotten = new ForgottenCatalog(context, archive, cluster);
     }
@@ -64,6 +68,15 @@ final class RegisterKeeper {
     /** Why a wait has ended in vain. */
     String obstacle() {
         return lastFailure != null ? lastFailure : "the archive " + archive.url() + " did not answer in time";
+    }
+
+    List<Problem> problems() {
+        if (!context.catalog().awaitsComparison()
+                || (lastFailure == null && context.loop().millis() < beganAt + DoubtedShards.PATIENCE_MILLIS)) {
+            return List.of();
+        }
+        return List.of(DoubtedShards.problem(
+                "the tenants' keys get 503", obstacle(), context.directory().nodesOf(ShardEntry.CONTROL_GROUP)));
     }
 
     boolean isCurrent() {

@@ -85,7 +85,7 @@ public final class ShardCensus {
                                         generation,
                                         shard.closure(),
                                         marks.cluster(),
-                                        marks.objectsUnder(marks.cluster()),
+                                        shard.objectsRemembered(),
                                         parts.stream()
                                                 .map(CompletableFuture::join)
                                                 .toList())

@@ -253,8 +253,8 @@ public final class Sequencers {
 
     private boolean isHeld(Shard shard, TenantReplica tenant) {
         OpenCensus census = context.directory().censuses().open();
-        if (census == null || shard.isClosed()) {
-            return shard.isClosed();
+        if (census == null || shard.isHeld()) {
+            return shard.isHeld();
         }
         HomeReplica home = tenant.ownership().active();
         return census.covers(shard.id())

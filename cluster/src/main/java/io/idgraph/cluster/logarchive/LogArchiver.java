@@ -112,7 +112,8 @@ public final class LogArchiver {
     }
 
     private boolean leads(Shard shard) {
-        return shard.equals(shards.replicaIfAny(shard.id())) && shard.group().isLeader();
+        return shard.equals(shards.replicaEvenIfInDoubt(shard.id()))
+                && shard.group().isLeader();
     }
 
     private void beginWhatIsDue() {

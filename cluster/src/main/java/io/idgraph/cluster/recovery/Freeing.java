@@ -52,7 +52,7 @@ public final class Freeing {
         return directory.censuses().open() != null
                 ? Stream.empty()
                 : shards.all().stream()
-                        .filter(shard -> shard.group().isLeader() && !shard.isClosed())
+                        .filter(shard -> shard.group().isLeader() && !shard.isHeld())
                         .flatMap(shard -> directory
                                 .endedTenants()
                                 .flatMap(id -> Stream.ofNullable(shard.tenantInAnyState(id)))

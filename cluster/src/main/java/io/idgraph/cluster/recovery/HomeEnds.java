@@ -88,7 +88,7 @@ public final class HomeEnds {
     private void finishDeletions() {
         List<TenantEntry> earlier = unfinished;
         unfinished = shards.all().stream()
-                .filter(shard -> shard.group().isLeader() && !shard.isClosed())
+                .filter(shard -> shard.group().isLeader() && !shard.isHeld())
                 .flatMap(shard -> shard.tenantsSetAside().stream())
                 .filter(HomeEnds::hasEnded)
                 .flatMap(tenant -> Stream.ofNullable(

@@ -34,6 +34,9 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
     /** In place of a command, raises the {@link ShardLevel} to the number that follows. Since version 5. */
     static final int SET_LEVEL = 0xF1;
 
+    /** In place of a command, ends {@link Shard#isInDoubt}. Since level 3. */
+    static final int END_DOUBT = 0xF2;
+
     /** In place of a kind, says that requests come first. Version 1 has none. */
     private static final int REQUESTS = 0xFF;
 
@@ -77,7 +80,7 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         while (isSoFar && in.hasMore()) {
             if (in.skipIf(ARCHIVED)) {
                 ArchiveMarks.Update.read(in);
-            } else {
+            } else if (!in.skipIf(END_DOUBT)) {
                 isSoFar = Byte.toUnsignedInt(entry[in.position()]) < KINDS.length
                         && HOUSEKEEPING.contains(read(in).kind());
             }

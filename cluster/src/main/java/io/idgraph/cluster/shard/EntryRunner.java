@@ -46,6 +46,9 @@ record EntryRunner(Shard shard, MixedBatchRunner mixedBatches, ShardLosses losse
         } else if (in.skipIf(Command.SET_LEVEL)) {
             level.reach(in.i32());
             results.add(CompletableFuture.completedFuture(null));
+        } else if (in.skipIf(Command.END_DOUBT)) {
+            losses.endDoubt();
+            results.add(CompletableFuture.completedFuture(null));
         } else if (in.skipIf(Command.REWRITE)) {
             results.add(CompletableFuture.completedFuture(shard.countRewrite()));
         } else if (in.skipIf(Command.ARCHIVED)) {

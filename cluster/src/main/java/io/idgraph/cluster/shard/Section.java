@@ -16,7 +16,9 @@ enum Section {
     REWRITES,
     BARS,
     EFFECTIVE,
-    LEVEL;
+    LEVEL,
+    /** Since level 3. */
+    DOUBT;
 
     ByteWriter label() {
         return new ByteWriter().u8(Shard.FORMAT_VERSION).constant(this);

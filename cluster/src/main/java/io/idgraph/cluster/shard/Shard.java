@@ -9,6 +9,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.Levels;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
@@ -126,6 +127,26 @@ public final class Shard implements StateMachine {
     /** From a loss until its census has ended, it takes only the census's commands, and answers nothing else. */
     public boolean isClosed() {
         return closure() != OPEN;
+    }
+
+    /** From a doubt until its archive has been found to have no more, or the operator vouches. It answers nothing meanwhile. */
+    public boolean isInDoubt() {
+        return losses.objectsAtDoubt().isPresent();
+    }
+
+    /** How many of its archived log objects it is sure to have the records of. */
+    public long objectsRemembered() {
+        long counted = histories.archived().all().objects();
+        return Math.min(counted, losses.objectsAtDoubt().orElse(counted));
+    }
+
+    public CompletableFuture<Void> endDoubt() {
+        return leading().propose(1, out -> out.u8(Command.END_DOUBT));
+    }
+
+    /** Whether it is closed or in doubt. */
+    public boolean isHeld() {
+        return isClosed() || isInDoubt();
     }
 
     /** Tells the loss for which it is closed from any other. */
@@ -379,6 +400,12 @@ public final class Shard implements StateMachine {
     @Override
     public void resumeAfterDoubt(int seconds, long random) {
         losses.leapPast(seconds);
+        if (Feature.HISTORY_HOLDS.isOnAt(level())
+                && !isClosed()
+                && histories.archived().cluster() != ArchiveMarks.NO_ARCHIVE) {
+            losses.beginDoubt(histories.archived().all().objects());
+            stopAnswering();
+        }
         histories.archived().doubtCount();
     }
 
@@ -402,6 +429,7 @@ public final class Shard implements StateMachine {
             case BARS -> histories.restoreBars(in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
             case REWRITES -> rewrites = in.varint();
+            case DOUBT -> losses.beginDoubt(in.varint());
             case CLOSURE -> losses.restoreClosure(in.i64());
             case LEAP -> losses.restoreLeap(Leap.read(in));
             case FRAGMENT -> {

@@ -6,14 +6,18 @@ import io.idgraph.replication.StateMachine.Snapshot;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** How far a shard has leapt since it last went back, and whether it is closed for that. */
+/** How far a shard has leapt since it last went back, and whether it is closed or in doubt for that. */
 final class ShardLosses {
     private final Collection<TenantReplica> tenants;
     private @Nullable Leap leap;
     private boolean leaptBeforeReopening;
     private long closure = Shard.OPEN;
+
+    /** How many log objects the shard knew of when its doubt began. */
+    private OptionalLong objectsAtDoubt = OptionalLong.empty();
 
     /** @param tenants a live view */
     ShardLosses(Collection<TenantReplica> tenants) {
@@ -29,6 +33,18 @@ final class ShardLosses {
         return closure;
     }
 
+    OptionalLong objectsAtDoubt() {
+        return objectsAtDoubt;
+    }
+
+    void beginDoubt(long objects) {
+        objectsAtDoubt = OptionalLong.of(objectsAtDoubt.orElse(objects));
+    }
+
+    void endDoubt() {
+        objectsAtDoubt = OptionalLong.empty();
+    }
+
     void beforeUncertainEntries(int seconds) {
         Leap next = new Leap(seconds).after(leap);
         tenants.forEach(tenant -> tenant.ownership().expectUncertainCommandsAfter(next));
@@ -41,6 +57,7 @@ final class ShardLosses {
             leapPast(seconds);
         }
         closure = Objects.requireNonNull(leap).seconds();
+        endDoubt(); // The census compares it with the archive.
     }
 
     void open(long closureJudged, long era) {
@@ -66,6 +83,8 @@ final class ShardLosses {
         if (closure != Shard.OPEN) {
             parts.add(Snapshots.of(Section.CLOSURE.label().i64(closure)));
         }
+        objectsAtDoubt.ifPresent(
+                objects -> parts.add(Snapshots.of(Section.DOUBT.label().varint(objects))));
     }
 
     void restoreClosure(long stored) {

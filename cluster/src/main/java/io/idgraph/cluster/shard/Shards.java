@@ -105,6 +105,12 @@ public final class Shards {
     }
 
     public @Nullable Shard replicaIfAny(int id) {
+        Shard shard = replicaEvenIfInDoubt(id);
+        return shard == null || shard.isInDoubt() ? null : shard;
+    }
+
+    /** For the work that ends a doubt. */
+    public @Nullable Shard replicaEvenIfInDoubt(int id) {
         Shard shard = mayAnswer.test(id) ? running.get(id) : null;
         return shard == null || shard.isClosed() || shard.awaitsFirstRaise() ? null : shard;
     }

@@ -28,6 +28,12 @@ public interface BackupCatalog {
     /** The era of the last cold restore that went on without the archive of its tenants, or 0. */
     long wentOnAloneIn();
 
+    /** Whether keys wait since a doubt, until the archive has shown no later catalog. */
+    boolean awaitsComparison();
+
+    /** Ends that wait, if it began at this version. Completes once every reachable node knows. */
+    CompletableFuture<Void> endComparison(long versionAtLoss, long deadline);
+
     /** As {@link #replace}, for {@code backup off}. */
     CompletableFuture<Boolean> turnOff(BackupSetting before, BackupSetting setting, TimeLimit call, long deadline);
 
@@ -46,7 +52,7 @@ public interface BackupCatalog {
 
     Collection<KeyHash> revoked();
 
-    /** False only if the tenants' names, the keys and the revocations are as they were at that version. */
+    /** False only if the tenants' names and homes, the keys and the revocations are as they were at that version. */
     boolean mayHaveChangedSince(long version);
 
     /** Whether the catalog has had this version, as far as this node's copy has got. */

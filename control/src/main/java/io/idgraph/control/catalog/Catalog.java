@@ -381,16 +381,18 @@ public final class Catalog {
             case Change.TenantReinstated(var tenant, int inPlaceOf) ->
                 new OldSuccessions(this).reinstate(tenant, inPlaceOf);
             case Change.LossAccepted loss -> new LossChanges(this).accept(loss);
-            case Change.ClusterRestored restore -> new LossChanges(this).restored(restore);
+            case Change.ClusterRestored restore -> new LossChanges(this).restoredByMark(restore);
             case Change.ForkFound(int id, var verdict) -> losses.noteFork(id, verdict);
             case Change.RollbackFound(var rollback) -> new LossChanges(this).rolledBack(rollback);
             case Change.EraClaimed(long era) -> losses.eras().noteClaim(era);
             case Change.CensusAsked(int shard) -> losses.askForCensus(shard);
             case Change.CensusEnded(var result) -> new LossChanges(this).endCensus(result);
+            case Change.ForkMet(var node) -> losses.holds().noteFork(node);
+            case Change.HoldsLifted lifted -> losses.liftHolds(lifted);
             case Change.KeysResumed _ -> losses.resumeKeys();
             case Change.Leapt leapt -> {
                 if (leapt.lossSeconds() > 0) {
-                    losses.noteLoss(version, level);
+                    losses.noteLoss(version, level, backup);
                     lossSeconds = Math.toIntExact(Counters.secondsPast(lossSeconds, leapt.lossSeconds()));
                 }
                 nextTenantId = leapt.nextTenantId() > 0 ? leapt.nextTenantId() : nextTenantId;
@@ -470,6 +472,8 @@ public final class Catalog {
             cells.admit(info, nodes.values());
         }
         nodes.put(info.id(), new NodeEntry(info, incarnation, standing));
+        // It has been let in, so its other history is gone.
+        losses.holds().forgetForks(List.of(info.id()));
     }
 
     /** Its records may then be freed. */

@@ -152,6 +152,12 @@ public sealed interface Change {
     /** The operator's {@code backup off}, which other changes to a setting without an archive are not. Since level 3. */
     record BackupTurnedOff(BackupSetting before, BackupSetting setting) implements Change {}
 
+    /** A handshake has shown that this node has another history. Since level 3. */
+    record ForkMet(String node) implements Change {}
+
+    /** The archive or the operator has cleared the doubt that arose at this version, and these nodes. Since level 3. */
+    record HoldsLifted(long versionAtLoss, List<String> forkedNodes) implements Change {}
+
     /** A restore or recovery is about to take tenants there. Since level 2. */
     record EraClaimed(long era) implements Change {}
 
@@ -231,6 +237,8 @@ public sealed interface Change {
             case 66 -> new EraClaimed(in.varint());
             case 61 -> new BackupSetWithCensus(BackupSetting.read(in), BackupSetting.read(in));
             case 62 -> new BackupTurnedOff(BackupSetting.read(in), BackupSetting.read(in));
+            case 63 -> new ForkMet(in.string());
+            case 64 -> new HoldsLifted(in.varint(), Lists.readNodes(in));
             case 85 -> new Dated(Math.toIntExact(in.zigzag()), in.zigzag(), read(in));
             case 70 -> new Marked(in.i64());
             case 71 -> new LevelRaised(in.smallVarint());
@@ -325,6 +333,9 @@ public sealed interface Change {
                 out.u8(61).add(before::writeTo).add(setting::writeTo);
             case BackupTurnedOff(var before, var setting) ->
                 out.u8(62).add(before::writeTo).add(setting::writeTo);
+            case ForkMet(var node) -> out.u8(63).string(node);
+            case HoldsLifted(long versionAtLoss, var forkedNodes) ->
+                Lists.writeNodes(forkedNodes, out.u8(64).varint(versionAtLoss));
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

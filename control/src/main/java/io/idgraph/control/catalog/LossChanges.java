@@ -24,7 +24,14 @@ record LossChanges(Catalog catalog) {
         }
     }
 
-    void restored(Change.ClusterRestored restore) {
+    /** By marking directories, the operator has chosen a history. */
+    void restoredByMark(Change.ClusterRestored restore) {
+        restored(restore);
+        HistoryHolds holds = catalog.losses().holds();
+        holds.forgetForks(holds.forkedNodes());
+    }
+
+    private void restored(Change.ClusterRestored restore) {
         catalog.losses().restored(restore, catalog.backup, catalog.level());
         catalog.backup = catalog.backup.readOnly();
         noteColdEra(catalog.lossSeconds());
@@ -49,6 +56,9 @@ record LossChanges(Catalog catalog) {
             if (setting.writes()) {
                 catalog.losses().beginArchiving(needsCensus);
             }
+            if (setting.cluster() != before.cluster()) {
+                catalog.losses().holds().setAwaitsComparison(false);
+            }
         }
     }
 
@@ -56,6 +66,7 @@ record LossChanges(Catalog catalog) {
         if (catalog.backup.equals(before)) {
             catalog.backup = setting;
             catalog.losses().forgoArchive();
+            catalog.losses().holds().setAwaitsComparison(false);
         }
     }
 

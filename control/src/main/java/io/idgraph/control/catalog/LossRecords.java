@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalog knows of losses: those accepted, the census that follows, and whether keys may be used. Only
- * {@link #holdsAllTenants} and {@link #areKeysSuspended} may be called off the loop.
+ * {@link #holdsAllTenants}, {@link #holds} and {@link #areKeysSuspended} may be called off the loop.
  */
 public final class LossRecords {
     private final Map<Integer, Change.LossAccepted> accepted = new TreeMap<>();
@@ -63,10 +63,19 @@ public final class LossRecords {
     }
 
     /** Nothing has served since a restore whose census is open, so the version before that one still counts. */
-    void noteLoss(long version, int level) {
+    void noteLoss(long version, int level, BackupSetting backup) {
         if (level >= Levels.SECOND && !holdsAllTenants()) {
             versionAtLoss = version;
+            holds.setAwaitsComparison(Feature.HISTORY_HOLDS.isOnAt(level) && backup.writes());
         }
+    }
+
+    /** A later doubt is not the one that was judged. */
+    void liftHolds(Change.HoldsLifted lifted) {
+        if (lifted.versionAtLoss() == versionAtLoss) {
+            holds.setAwaitsComparison(false);
+        }
+        holds.forgetForks(lifted.forkedNodes());
     }
 
     public @Nullable OpenCensus openCensus() {
@@ -122,6 +131,8 @@ public final class LossRecords {
         awaitsRevocations |= !restore.keepsKeys();
         holds.setAwaitsBackupSetting(Feature.HISTORY_HOLDS.isOnAt(level) && !before.writes() && !before.wasWritten());
         extendCensus(true, restore.shards());
+        // After that, so that other threads see one hold or the other.
+        holds.setAwaitsComparison(false);
     }
 
     void beginArchiving(boolean needsCensus) {

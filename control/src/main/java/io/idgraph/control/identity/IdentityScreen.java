@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,27 @@ public final class IdentityScreen implements PeerScreen {
     private final Supplier<Catalog> directory;
     private final Map<String, Levels> levelsOfPeers = new TreeMap<>();
 
+    private Consumer<String> onFork = _ -> {};
+
     public IdentityScreen(Identity identity, Supplier<Catalog> directory) {
         this.identity = identity;
         this.directory = directory;
+    }
+
+    /** The listener gets each peer that has another history, whichever end has seen that. */
+    public void reportForksTo(Consumer<String> listener) {
+        onFork = listener;
+    }
+
+    @Override
+    public void refusedBy(String peer, String kind) {
+        noteIfForked(peer, kind);
+    }
+
+    private void noteIfForked(String peer, String kind) {
+        if (kind.equals(FORKED_HISTORY)) {
+            onFork.accept(peer);
+        }
     }
 
     /** Those that may have been let in at an earlier level, and cannot run at the present one. */
@@ -98,6 +117,8 @@ public final class IdentityScreen implements PeerScreen {
                 : objectionToMember(own, theirs);
         if (objection == null) {
             identity.reach(level);
+        } else {
+            noteIfForked(peer, objection.kind());
         }
         return objection;
     }

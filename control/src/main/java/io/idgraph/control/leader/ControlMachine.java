@@ -63,6 +63,7 @@ public final class ControlMachine implements StateMachine {
                 .allMatch(change -> change instanceof Change.Leapt
                         || change instanceof Change.NodeJoined
                         || change instanceof Change.ReplicasSeen
+                        || change instanceof Change.HoldsLifted
                         || change instanceof Change.HomeSeen);
     }
 

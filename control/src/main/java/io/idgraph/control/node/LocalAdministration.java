@@ -16,6 +16,7 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletedTenants;
 import io.idgraph.control.catalog.LossRecords;
 import io.idgraph.control.catalog.NodeEntry;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.ClusterViews;
 import io.idgraph.control.placement.Observations;
@@ -45,6 +46,9 @@ public final class LocalAdministration implements Administration {
 
     /** Kept back from a request's time, so that it is answered with what is known by then. */
     private static final long ANSWER_MILLIS = 200;
+
+    /** Well within the time for which a survey lets nodes be given orders. */
+    private static final long LIFT_MILLIS = 1_000;
 
     private static final long VIEW_MILLIS = 2_500;
     private static final long VIEW_KEPT_MILLIS_PER_NODE = 5;
@@ -328,7 +332,20 @@ public final class LocalAdministration implements Administration {
                 .filter(node -> !LoopIds.nodesOf(link.knownNodes()).contains(node))
                 .findFirst()
                 .map(node -> ServiceException.<StallReport>failed(Failure.NOT_FOUND, "there is no node named " + node))
-                .orElseGet(() -> afterSurvey(survey -> survey.vouch(nodes)));
+                .orElseGet(() ->
+                        afterSurvey(survey -> liftHolds(nodes).thenCompose(_ -> survey.vouch(nodes, level()))));
+    }
+
+    /** Never fails, since the control group may itself be waiting for this word. What still waits is listed as a problem. */
+    private CompletableFuture<Void> liftHolds(List<String> vouchedFor) {
+        LossRecords losses = copy.catalog().losses();
+        List<String> forked = losses.holds().forkedNodes();
+        if ((forked.isEmpty() && !losses.holds().awaitsComparison())
+                || !LoopIds.areMostOn(directory.nodesOf(ShardEntry.CONTROL_GROUP), vouchedFor)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return link.commit(loop.millis() + LIFT_MILLIS, new Change.HoldsLifted(losses.versionAtLoss(), forked))
+                .exceptionally(Futures.fallingBackTo(() -> null));
     }
 
     private CompletableFuture<StallReport> afterSurvey(Function<StallSurvey, CompletableFuture<StallSurvey>> order) {
@@ -383,8 +400,14 @@ public final class LocalAdministration implements Administration {
 
     /** A key that was made after the backup is unknown, but gets the same answer, so that its sender keeps its events. */
     private static @Nullable String whyKeysWait(Catalog catalog) {
+        if (!catalog.losses().holds().forkedNodes().isEmpty()) {
+            return ForkWatch.REFUSAL;
+        }
         if (catalog.losses().holdsAllTenants()) {
             return "the cluster was restored, and its census has not ended";
+        }
+        if (catalog.losses().holds().awaitsComparison()) {
+            return "keys wait after a reboot until the archive has answered; see idgraph status";
         }
         return catalog.losses().areKeysSuspended()
                 ? "keys are suspended since the cluster was restored, until an operator resumes them"

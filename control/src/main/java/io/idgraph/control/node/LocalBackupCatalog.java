@@ -74,6 +74,19 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
     }
 
     @Override
+    public boolean awaitsComparison() {
+        return copy.catalog().losses().holds().awaitsComparison();
+    }
+
+    @Override
+    public CompletableFuture<Void> endComparison(long versionAtLoss, long deadline) {
+        return awaitsComparison()
+                ? link.commit(deadline, new Change.HoldsLifted(versionAtLoss, List.of()))
+                        .thenCompose(_ -> spread(deadline))
+                : CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public boolean mayWrite() {
         return setting().writes() && !copy.catalog().losses().holdsAllTenants();
     }
@@ -107,7 +120,7 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
     @Override
     public boolean mayHaveChangedSince(long version) {
         List<Change> changes = copy.catalog().changesAfter(version);
-        return changes == null || !changes.stream().allMatch(LocalBackupCatalog::isPlacement);
+        return changes == null || !changes.stream().allMatch(this::isPlacement);
     }
 
     @Override
@@ -163,8 +176,10 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
         return link.spread(link.members(), Ask.CATCH_UP, _ -> {}, until).thenAccept(_ -> {});
     }
 
-    private static boolean isPlacement(Change change) {
-        return change instanceof Change.HomeSeen
+    /** A home's move counts, since its old shard's log does not show whether the disks are from before that. */
+    private boolean isPlacement(Change change) {
+        return (change instanceof Change.HomeSeen
+                        && !Feature.HISTORY_HOLDS.isOnAt(copy.catalog().level()))
                 || change instanceof Change.PlacementWanted
                 || change instanceof Change.ReplicasSeen
                 || change instanceof Change.ReplicasWanted;

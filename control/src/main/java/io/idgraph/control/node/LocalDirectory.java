@@ -181,13 +181,21 @@ public final class LocalDirectory implements Directory {
     @Nullable
     TenantEntry cachedTenant(String name) {
         Catalog catalog = copy.catalog();
-        return askedAround.isDone() && !catalog.losses().holdsAllTenants() ? entryOf(catalog.tenant(name)) : null;
+        return askedAround.isDone() && !holdsTenants(catalog) ? entryOf(catalog.tenant(name)) : null;
+    }
+
+    private static boolean holdsTenants(Catalog catalog) {
+        return catalog.losses().holdsAllTenants()
+                || !catalog.losses().holds().forkedNodes().isEmpty();
     }
 
     /** What a call by this name must wait for before it looks again, if anything. */
     private @Nullable CompletableFuture<Void> waitBeforeResolving(long deadline) {
         if (!askedAround.isDone()) {
             return link.await(askedAround, deadline);
+        }
+        if (!copy.catalog().losses().holds().forkedNodes().isEmpty()) {
+            return ServiceException.failed(Failure.UNAVAILABLE, ForkWatch.REFUSAL);
         }
         if (!copy.catalog().losses().holdsAllTenants()) {
             return null;
@@ -209,7 +217,7 @@ public final class LocalDirectory implements Directory {
         if (wait == null) {
             wait = link.refreshUnless(() -> cachedTenant(name) != null, deadline)
                     .thenRun(() -> {
-                        if (!copy.catalog().losses().holdsAllTenants()) {
+                        if (!holdsTenants(copy.catalog())) {
                             require(name);
                         }
                     });

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Lists;
@@ -55,7 +56,13 @@ public final class StallSurvey {
 
     /** Answers {@link Ask#STALLS}, {@link Ask#ACCEPT_LOSS} or {@link Ask#VOUCH}. */
     public static void answer(
-            Ask ask, ByteReader in, Replicas replicas, Catalog catalog, long nowMillis, ByteWriter out) {
+            Ask ask,
+            ByteReader in,
+            Replicas replicas,
+            Catalog catalog,
+            Consumer<List<String>> onVouch,
+            long nowMillis,
+            ByteWriter out) {
         if (ask != Ask.STALLS && (replicas.self() == null || nowMillis > in.zigzag())) {
             throw new ServiceException(
                     Failure.UNAVAILABLE, "the order came too late, or the node is still reading its disk");
@@ -67,6 +74,7 @@ public final class StallSurvey {
             in.list(Stall::read).forEach(stall -> Copies.acceptLoss(stall, gone, replicas, catalog));
         } else if (ask == Ask.VOUCH) {
             replicas.vouch();
+            onVouch.accept(in.hasMore() ? Lists.readNodes(in) : List.of());
         }
         out.zigzag(nowMillis).list(stallsOf(replicas, catalog).toList(), Stall::write);
         Lists.writeShards(
@@ -131,8 +139,12 @@ public final class StallSurvey {
         });
     }
 
-    CompletableFuture<StallSurvey> vouch(List<String> nodes) {
-        return order(Ask.VOUCH, LoopIds.within(nodes, link.knownNodes().stream()), _ -> {});
+    CompletableFuture<StallSurvey> vouch(List<String> nodes, int level) {
+        return order(Ask.VOUCH, LoopIds.within(nodes, link.knownNodes().stream()), out -> {
+            if (Feature.HISTORY_HOLDS.isOnAt(level)) {
+                Lists.writeNodes(nodes, out);
+            }
+        });
     }
 
     /** Surveys again the nodes that have answered, and gives those named the order. */

@@ -7,6 +7,7 @@ import io.idgraph.platform.Problem;
 import io.idgraph.wire.ByteReader;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,8 @@ final class Gatekeeper {
             standBack(new Problem(verdict.problem().kind(), says + ". This one waits, and claims the ID again later"));
         } else if (verdict.kind() == Verdict.Kind.UNWANTED) {
             failed(nameOf(peer), verdict.problem().kind(), says);
+            Objects.requireNonNull(screen)
+                    .refusedBy(peer.node(), verdict.problem().kind());
         }
     }
 

@@ -124,11 +124,15 @@ final class Endpoint implements Network {
             if (own == null || theirs == null || !from.equals(peer.origin)) {
                 return false;
             }
-            List<PeerScreen.Objection> objections = Stream.of(
-                            screen.objectionTo(peer.localNode, new ByteReader(theirs), false),
-                            peer.screen.objectionTo(localNode, new ByteReader(own), true))
-                    .filter(Objects::nonNull)
-                    .toList();
+            PeerScreen.Objection toPeer = screen.objectionTo(peer.localNode, new ByteReader(theirs), false);
+            PeerScreen.Objection toSelf = peer.screen.objectionTo(localNode, new ByteReader(own), true);
+            if (toPeer == null && toSelf != null) {
+                screen.refusedBy(peer.localNode, toSelf.kind());
+            } else if (toPeer != null && toSelf == null) {
+                peer.screen.refusedBy(localNode, toPeer.kind());
+            }
+            List<PeerScreen.Objection> objections =
+                    Stream.of(toPeer, toSelf).filter(Objects::nonNull).toList();
             objections.forEach(network::objected);
             if (!objections.isEmpty()) {
                 return false;
