@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the archive keeps so that nothing comes back or is given out twice. */
 class ArchivedKeysTest extends BackupFixture {
@@ -49,19 +48,6 @@ class ArchivedKeysTest extends BackupFixture {
 
         assertThat(registers().revoked()).contains(leaked.hash());
         assertThat(registers().find("t", 0).getFirst().keys()).containsExactly(kept);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the register with the highest version counts", withExceptions = AssertionError.class)
-    void norDoesItHideALaterTenant() {
-        leaveAClonesRegister();
-
-        cluster.put("later", 1);
-        cluster.world.runFor(30_000);
-
-        assertThat(await(Register.fetch(outsider.open(URL), id)).orElseThrow().tenants())
-                .extracting(Register.Tenant::name)
-                .contains("later");
     }
 
     @Test

@@ -6,9 +6,8 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.TenantLineage;
-import io.idgraph.rpc.Failure;
+import io.idgraph.control.catalog.SkippedVersions;
 import io.idgraph.rpc.Futures;
-import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collection;
@@ -17,10 +16,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,18 +35,16 @@ public record Register(
         Collection<KeyHash> revoked,
         List<Deletion> deleted,
         List<Long> coldEras) {
-    private static final int FORMAT = 2;
+    /** It ends with the leaps of its catalog. */
+    private static final int FORMAT = 3;
+
+    private static final int FORMAT_WITHOUT_LEAPS = 2;
 
     /** That of the first cluster level. */
     private static final int FORMAT_WITHOUT_SEEDS = 1;
 
     /** No tenant can be restored without it, and it is small. */
     private static final int COPIES = 2;
-
-    private static final int LISTINGS_MAX = 5;
-
-    /** Unmarked clones can leave versions above the cluster's own. A store that refuses deletes has too many to read all. */
-    private static final int VERSIONS_READ = 4;
 
     /**
      * A name, and whose snapshots and log it stands for.
@@ -81,18 +77,25 @@ public record Register(
     }
 
     /**
-     * The cluster's newest with the revocations of those below it, or none if it has archived nothing. It never falls back on
+     * What the cluster's newest {@linkplain RegisterHeads#agreed agree on}, or none if it has archived nothing. It never falls back on
      * an older one, which lacks revocations.
      */
     public static CompletableFuture<Optional<Register>> fetch(Archive archive, long cluster) {
-        return fetch(archive, cluster, LISTINGS_MAX);
+        return RegisterHeads.read(archive, cluster).thenApply(heads -> heads.map(RegisterHeads::agreed));
     }
 
     /** Gives the names of the copies. */
     public CompletableFuture<List<String>> save(Archive archive, long cluster, long version, RandomGenerator random) {
-        boolean hasSeeds = !coldEras.isEmpty() || tenants.stream().anyMatch(tenant -> tenant.seed() != null);
-        ByteWriter content =
-                new ByteWriter().u8(hasSeeds ? FORMAT : FORMAT_WITHOUT_SEEDS).bool(isLone);
+        return save(archive, cluster, version, null, random);
+    }
+
+    /** The same with the versions that its catalog has leapt over, where the level has them. */
+    public CompletableFuture<List<String>> save(
+            Archive archive, long cluster, long version, @Nullable SkippedVersions skipped, RandomGenerator random) {
+        boolean hasSeeds =
+                skipped != null || !coldEras.isEmpty() || tenants.stream().anyMatch(tenant -> tenant.seed() != null);
+        int format = skipped != null ? FORMAT : hasSeeds ? FORMAT_WITHOUT_LEAPS : FORMAT_WITHOUT_SEEDS;
+        ByteWriter content = new ByteWriter().u8(format).bool(isLone);
         content.list(tenants, (tenant, out) -> {
             out.string(tenant.name()).add(tenant.lineage()::writeTo).add(tenant.quota()::writeTo);
             if (hasSeeds) {
@@ -102,6 +105,9 @@ public record Register(
         content.list(keys, KeyEntry::writeTo).list(revoked, KeyHash::writeTo).list(deleted, Deletion::writeTo);
         if (hasSeeds) {
             content.list(coldEras, (era, out) -> out.varint(era));
+        }
+        if (skipped != null) {
+            skipped.writeTo(content);
         }
         List<String> copies = random.longs(COPIES)
                 .mapToObj(nonce -> ArchivePaths.register(cluster, version, nonce))
@@ -120,89 +126,36 @@ public record Register(
         return archive.list(ArchivePaths.registers(cluster))
                 .thenApply(children -> children.stream()
                         .filter(ArchivePaths::isRegister)
-                        .map(child -> HexFormat.fromHexDigitsToLong(child, 0, 16))
+                        .map(Register::versionOf)
                         .toList());
     }
 
-    /** Nothing reads them once that version is saved. */
-    public static CompletableFuture<?> deleteBefore(Archive archive, long cluster, long version) {
+    /** Deletes those that a saved version replaces. One of another history may be the only record of a revocation. */
+    public static CompletableFuture<?> deleteAll(Archive archive, long cluster, LongPredicate isReplaced) {
         String folder = ArchivePaths.registers(cluster);
         return archive.list(folder)
                 .thenCompose(children -> Futures.all(children.stream()
-                        .filter(child ->
-                                child.compareTo(ArchivePaths.number(version)) < 0 && ArchivePaths.isRegister(child))
+                        .filter(child -> ArchivePaths.isRegister(child) && isReplaced.test(versionOf(child)))
                         .map(child -> archive.delete(folder + child))
                         .toList()));
     }
 
-    private static CompletableFuture<Optional<Register>> fetch(Archive archive, long cluster, int listingsLeft) {
-        String folder = ArchivePaths.registers(cluster);
-        return archive.list(folder).thenCompose(children -> {
-            List<String> all =
-                    children.stream().filter(ArchivePaths::isRegister).toList();
-            if (all.isEmpty()) {
-                return listingsLeft > 1
-                        ? fetch(archive, cluster, listingsLeft - 1)
-                        : requireNoTenants(archive, cluster);
-            }
-            List<List<String>> versions = List.copyOf(all.stream()
-                            .map(child -> folder + child)
-                            .collect(Collectors.groupingBy(
-                                    copy -> copy.substring(0, copy.lastIndexOf('-')),
-                                    TreeMap::new,
-                                    Collectors.toList()))
-                            .values())
-                    .reversed();
-            CompletableFuture<Optional<Register>> newest = firstReadable(archive, versions.getFirst());
-            for (List<String> lower : versions.subList(1, Math.min(versions.size(), VERSIONS_READ))) {
-                newest = newest.thenCompose(register -> register.orElseThrow().withRevocationsOf(archive, lower));
-            }
-            // A running cluster may have replaced it since the listing.
-            return newest.exceptionallyCompose(
-                    thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND && listingsLeft > 1
-                            ? fetch(archive, cluster, listingsLeft - 1)
-                            : CompletableFuture.failedFuture(thrown));
-        });
+    static long versionOf(String child) {
+        return HexFormat.fromHexDigitsToLong(child, 0, 16);
     }
 
-    /** A lower version is nearly always just waiting to be deleted, so it may be gone by now. */
-    private CompletableFuture<Optional<Register>> withRevocationsOf(Archive archive, List<String> copies) {
-        return firstReadable(archive, copies)
-                .thenApply(lower -> lower.map(this::withRevocationsOf))
-                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.NOT_FOUND
-                        ? CompletableFuture.completedFuture(Optional.of(this))
-                        : CompletableFuture.failedFuture(thrown));
-    }
-
-    private Register withRevocationsOf(Register other) {
+    Register revoking(Collection<KeyHash> more) {
         Set<KeyHash> both = new LinkedHashSet<>(revoked);
-        both.addAll(other.revoked);
+        both.addAll(more);
         List<KeyEntry> valid =
                 keys.stream().filter(key -> !both.contains(key.hash())).toList();
         return new Register(isLone, tenants, valid, List.copyOf(both), deleted, coldEras);
     }
 
-    private static CompletableFuture<Optional<Register>> firstReadable(Archive archive, List<String> copies) {
-        CompletableFuture<Optional<Register>> first =
-                archive.get(copies.getFirst()).thenApply(in -> Optional.of(read(in)));
-        return copies.size() == 1
-                ? first
-                : first.exceptionallyCompose(_ -> firstReadable(archive, copies.subList(1, copies.size())));
-    }
-
-    /** A register is written before any snapshot. */
-    private static CompletableFuture<Optional<Register>> requireNoTenants(Archive archive, long cluster) {
-        return archive.list(ArchivePaths.tenants(cluster)).thenApply(tenants -> {
-            if (!tenants.isEmpty()) {
-                throw archive.damaged(ArchivePaths.registers(cluster) + " is empty, so revoked keys cannot be told");
-            }
-            return Optional.empty();
-        });
-    }
-
-    private static Register read(ByteReader in) {
-        boolean hasSeeds = in.requireVersion("the archive's register", FORMAT) > FORMAT_WITHOUT_SEEDS;
-        return new Register(
+    static RegisterHeads.Head read(ByteReader in, long version) {
+        int format = in.requireVersion("the archive's register", FORMAT);
+        boolean hasSeeds = format > FORMAT_WITHOUT_SEEDS;
+        var register = new Register(
                 in.bool(),
                 in.list(item -> new Tenant(
                         item.string(),
@@ -214,5 +167,7 @@ public record Register(
                 in.list(KeyHash::read),
                 in.list(Deletion::read),
                 hasSeeds ? in.list(ByteReader::varint) : List.of());
+        return new RegisterHeads.Head(
+                version, register, format > FORMAT_WITHOUT_LEAPS ? SkippedVersions.read(in) : null);
     }
 }

@@ -36,6 +36,7 @@ public final class Registers {
     private final Map<Long, List<KeyEntry>> clusterKeys = new HashMap<>();
     private final Map<Long, List<Long>> ranBeside = new HashMap<>();
     private final SortedMap<Long, Register> byCluster = new TreeMap<>();
+    private final Map<Long, RegisterHeads> disputed = new TreeMap<>();
     private final Set<TenantFolder> folders = new HashSet<>();
     private final Set<TenantFolder> unborn = new HashSet<>();
     private final Set<Long> closed = new HashSet<>();
@@ -112,11 +113,52 @@ public final class Registers {
                             .filter(one -> !lineages.contains(one.lineage().id()))
                             .toList(),
                     register.coldEras()));
-            Stream.of(sources, listed, deleted).forEach(Map::clear);
-            index();
-            byCluster.forEach(this::add);
+            indexAgain();
         }
         return this;
+    }
+
+    /** Takes the history with this ID for its folder's only one, and gives that folder. Any other ID is a folder's own. */
+    public long choose(long id) {
+        for (Map.Entry<Long, RegisterHeads> folder : disputed.entrySet()) {
+            Optional<Register> chosen = id == 0 || byCluster.containsKey(id)
+                    ? Optional.empty()
+                    : folder.getValue().ofHistory(id);
+            if (chosen.isPresent()) {
+                long cluster = folder.getKey();
+                byCluster.put(cluster, chosen.get());
+                disputed.remove(cluster);
+                indexAgain();
+                return cluster;
+            }
+        }
+        return id;
+    }
+
+    /** Throws {@code CONFLICT} if the folder has registers of two histories that differ in more than their revocations. */
+    public void requireOneHistory(long cluster) {
+        RegisterHeads heads = disputed.get(cluster);
+        if (heads != null) {
+            throw new ServiceException(
+                    Failure.CONFLICT,
+                    "unmarked clones have written to the folder " + ArchivePaths.number(cluster)
+                            + ", which has the histories " + heads.describe() + "; choose one with --cluster");
+        }
+    }
+
+    /** Whether only some of a folder's histories have deleted the tenant, and no later folder has it. */
+    public boolean isDeletionDisputed(TenantLineage lineage) {
+        return disputed.entrySet().stream()
+                .anyMatch(folder -> folder.getValue().anyHasDeleted(lineage.id())
+                        && byCluster.tailMap(folder.getKey() + 1).keySet().stream()
+                                .noneMatch(later -> lists(new TenantFolder(later, lineage.id()))));
+    }
+
+    private void indexAgain() {
+        Stream.of(sources, listed, deleted).forEach(Map::clear);
+        Stream.of(folders, unborn).forEach(Set::clear);
+        index();
+        byCluster.forEach(this::add);
     }
 
     public List<Long> clustersWithLineOf(String name, TenantLineage lineage) {
@@ -408,8 +450,13 @@ public final class Registers {
 
     private CompletableFuture<Void> fetch(Archive archive, long cluster) {
         String folder = ArchivePaths.number(cluster) + "/";
-        return Register.fetch(archive, cluster)
-                .thenAccept(register -> register.ifPresent(it -> byCluster.put(cluster, it)))
+        return RegisterHeads.read(archive, cluster)
+                .thenAccept(found -> found.ifPresent(heads -> {
+                    byCluster.put(cluster, heads.agreed());
+                    if (heads.areDisputed()) {
+                        disputed.put(cluster, heads);
+                    }
+                }))
                 .thenCompose(_ -> archive.list(folder))
                 .thenApply(children -> children.stream().map(folder::concat).toList())
                 .thenCompose(names -> {

@@ -7,7 +7,9 @@ import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.catalog.SkippedVersions;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
@@ -46,6 +48,7 @@ final class RegisterKeeper {
     private boolean isBusy;
     private boolean isDeleting;
     private boolean hasInherited;
+    private boolean hasClones;
     private long saveAt = Long.MIN_VALUE;
     private long checkAt;
 
@@ -71,6 +74,13 @@ final class RegisterKeeper {
     }
 
     List<Problem> problems() {
+        if (hasClones && !context.catalog().awaitsComparison()) {
+            return List.of(
+                    new Problem(
+                            "archive_forked",
+                            "unmarked clones have written to the cluster's folder in " + archive.url()
+                                    + ", so a restore may stop for a choice. Stop them, and begin a new folder with idgraph backup off and idgraph backup set"));
+        }
         if (!context.catalog().awaitsComparison()
                 || (lastFailure == null && context.loop().millis() < beganAt + DoubtedShards.PATIENCE_MILLIS)) {
             return List.of();
@@ -133,6 +143,8 @@ final class RegisterKeeper {
                 catalog.revoked(),
                 List.copyOf(context.directory().deletions().all()),
                 context.directory().censuses().coldEras());
+        SkippedVersions skipped =
+                Feature.REGISTER_LEAPS.isOnAt(context.directory().level()) ? catalog.skippedVersions() : null;
         Set<Long> unbornNow = unborn;
         int records = register.tenants().size()
                 + register.keys().size()
@@ -140,8 +152,8 @@ final class RegisterKeeper {
         isBusy = true;
         CompletableFuture<List<String>> saving = forgotten
                 .ruleOut()
-                .thenCompose(_ ->
-                        register.save(archive, cluster, version, context.loop().random()));
+                .thenCompose(_ -> register.save(
+                        archive, cluster, version, skipped, context.loop().random()));
         Futures.whenDone(saving, (saved, failure) -> {
             isBusy = false;
             long now = context.loop().millis();
@@ -163,6 +175,7 @@ final class RegisterKeeper {
         isBusy = true;
         checkAt = context.loop().millis() + CHECK_MILLIS;
         CompletableFuture<Void> checking = Sweep.over(copies, archive::get)
+                .thenCompose(_ -> lookForClones())
                 .thenCompose(_ -> noteRivals())
                 .thenCompose(_ -> strayMarks.clear())
                 .thenCompose(_ -> inheritRivals());
@@ -180,13 +193,40 @@ final class RegisterKeeper {
         if (!isDeleting) {
             isDeleting = true;
             long version = writtenVersion;
-            Futures.whenDone(Register.deleteBefore(archive, cluster, version), (_, _) -> {
-                isDeleting = false;
-                if (writtenVersion > version) {
-                    deleteOlder();
-                }
-            });
+            Futures.whenDone(
+                    Register.deleteAll(
+                            archive,
+                            cluster,
+                            older -> older < version && context.catalog().hasHad(older)),
+                    (_, _) -> {
+                        isDeleting = false;
+                        if (writtenVersion > version) {
+                            deleteOlder();
+                        }
+                    });
         }
+    }
+
+    /** Never fails. A register that this node has yet to hear of may be its successor's, so it asks first. */
+    private CompletableFuture<Void> lookForClones() {
+        return Register.versions(archive, cluster)
+                .thenCompose(versions -> (hasHadAll(versions)
+                                ? CompletableFuture.completedFuture(true)
+                                : context.isInUse(cluster))
+                        .thenCompose(isInUse -> noteClones(isInUse && !hasHadAll(versions))))
+                .exceptionally(Futures.fallingBackTo(() -> null));
+    }
+
+    /** Until this catalog has a version that theirs lacks, their register passes for its successor. */
+    private CompletableFuture<Void> noteClones(boolean areThere) {
+        return (areThere && !hasClones
+                        ? context.catalog().advance(context.deadline())
+                        : CompletableFuture.<Void>completedFuture(null))
+                .thenRun(() -> hasClones = areThere);
+    }
+
+    private boolean hasHadAll(List<Long> versions) {
+        return versions.stream().allMatch(context.catalog()::hasHad);
     }
 
     /** A restore prefers the latest cluster, unless an earlier one was still alive. */

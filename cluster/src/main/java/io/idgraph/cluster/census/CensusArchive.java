@@ -187,6 +187,15 @@ final class CensusArchive {
                                 .map(tenant -> soughtIn(folders, tenant, hasServed))
                                 .toList())
                         .thenApply(found -> {
+                            backups.tenants().stream()
+                                    .filter(tenant ->
+                                            !hasServed && folders.registers().isDeletionDisputed(tenant.lineage()))
+                                    .forEach(tenant -> found.put(
+                                            tenant.id(),
+                                            new Reach(
+                                                    found.getOrDefault(tenant.id(), Reach.NONE)
+                                                            .position(),
+                                                    "one of two histories in the archive has deleted it")));
                             OwnFolders.deletedAmong(folders.registers(), folders.own(), backups.tenants())
                                     .forEach(tenant ->
                                             found.put(tenant.id(), new Reach(0, "the archive has its deletion")));

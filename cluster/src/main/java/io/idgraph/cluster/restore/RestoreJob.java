@@ -85,6 +85,9 @@ final class RestoreJob {
     private @Nullable String error;
     private boolean isCalledOff;
 
+    /** The folder that the request names, by its own ID or that of one of its histories, or 0. */
+    private long chosenFolder;
+
     RestoreJob(Tools tools, Archive archive, RestoreRequest request) {
         this.tools = tools;
         this.archive = archive;
@@ -166,8 +169,10 @@ final class RestoreJob {
     }
 
     private CompletableFuture<Registers> readRegisters() {
-        return patience.with(() -> Registers.read(archive))
-                .thenApply(registers -> registers.asSeenByHeir(ownFolder()).withoutDeletionsOf(drills));
+        return patience.with(() -> Registers.read(archive)).thenApply(registers -> {
+            chosenFolder = registers.choose(request.cluster());
+            return registers.asSeenByHeir(ownFolder()).withoutDeletionsOf(drills);
+        });
     }
 
     private CompletableFuture<Registers> settleForks(Registers registers) {
@@ -187,14 +192,13 @@ final class RestoreJob {
 
     private void settle(OutlivedForks.Heir heir, Registers registers) {
         String doubt = heir.doubt() + (heir.isDeleted() ? ". The latter has deleted it" : "");
-        if (request.cluster() == 0) {
+        if (chosenFolder == 0) {
             throw new ServiceException(
                     Failure.CONFLICT,
                     doubt + "; choose with --cluster" + (heir.isDeleted() ? ", and add --yes to get it back" : ""));
         }
         if (heir.isDeleted()
-                && (request.cluster() == heir.source()
-                        || registers.lists(new TenantFolder(request.cluster(), heir.lineage())))) {
+                && (chosenFolder == heir.source() || registers.lists(new TenantFolder(chosenFolder, heir.lineage())))) {
             if (!request.acceptsLoss()) {
                 throw new ServiceException(Failure.CONFLICT, doubt + "; add --yes to restore it all the same");
             }
@@ -206,18 +210,22 @@ final class RestoreJob {
         if (registers.isEmpty()) {
             throw new ServiceException(Failure.NOT_FOUND, "there is no archive or snapshot at " + archive.url());
         }
-        if (request.tenant() == null && request.cluster() == 0) {
+        if (request.tenant() == null && chosenFolder == 0) {
             registers.requireNoRivals();
         }
         List<String> names = request.tenant() != null
                 ? List.of(request.tenant())
                 : registers.names().stream()
-                        .filter(name -> request.cluster() == 0
-                                || !registers.find(name, request.cluster()).isEmpty())
+                        .filter(name -> chosenFolder == 0
+                                || !registers.find(name, chosenFolder).isEmpty())
                         .toList();
         if (names.isEmpty()) {
             throw new ServiceException(Failure.NOT_FOUND, "the archive has no tenants" + ofCluster());
         }
+        names.forEach(name -> registers.named(name).stream()
+                .filter(source -> chosenFolder == 0 || source.cluster() == chosenFolder)
+                .findFirst()
+                .ifPresent(latest -> registers.requireOneHistory(latest.cluster())));
         Map<String, TenantEntry> present = context.directory().backups().tenants().stream()
                 .collect(Collectors.toMap(TenantEntry::name, Function.identity()));
         deletions.catchUp();
@@ -230,7 +238,7 @@ final class RestoreJob {
     private CompletableFuture<?> findOrigin(
             Registers registers, String source, String name, Map<String, TenantEntry> present) {
         TenantEntry namesake = present.get(name);
-        List<Registers.Source> sources = registers.find(source, request.cluster());
+        List<Registers.Source> sources = registers.find(source, chosenFolder);
         if (sources.isEmpty()
                 ? registers.hasDeleted(source)
                 : deletions.cover(sources.getFirst(), registers, present.get(source))) {
@@ -477,6 +485,6 @@ final class RestoreJob {
     }
 
     private String ofCluster() {
-        return request.cluster() == 0 ? "" : " of cluster " + ArchivePaths.number(request.cluster());
+        return chosenFolder == 0 ? "" : " of cluster " + ArchivePaths.number(chosenFolder);
     }
 }

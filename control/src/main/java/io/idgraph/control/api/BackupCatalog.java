@@ -1,5 +1,6 @@
 package io.idgraph.control.api;
 
+import io.idgraph.control.catalog.SkippedVersions;
 import io.idgraph.rpc.TimeLimit;
 import java.util.Collection;
 import java.util.List;
@@ -57,6 +58,12 @@ public interface BackupCatalog {
 
     /** Whether the catalog has had this version, as far as this node's copy has got. */
     boolean hasHad(long version);
+
+    /** Gives it a new version, and changes nothing else. */
+    CompletableFuture<Void> advance(long deadline);
+
+    /** Those that it has leapt over. */
+    SkippedVersions skippedVersions();
 
     /** Revokes those that are not yet, even unknown ones, and completes once every reachable node knows. */
     CompletableFuture<Void> revoke(Collection<KeyHash> hashes, long deadline);

@@ -2,6 +2,8 @@ package io.idgraph.control.api;
 
 /** The formats, messages and rules that a level adds. Nodes of the last release know none of them. */
 public enum Feature {
+    /** The archive's registers list their catalog's leaps, so that those of two histories can be told apart. */
+    REGISTER_LEAPS(Levels.THIRD),
     /** A cluster waits where it may have a second history: after a cold restore, a doubt or a fork. */
     HISTORY_HOLDS(Levels.THIRD),
     /** Segment's events link no email or phone that may be their group's. */

@@ -107,6 +107,11 @@ public final class Catalog {
         return skipped.contains(otherVersion);
     }
 
+    /** A copy. */
+    public SkippedVersions skippedVersions() {
+        return skipped.copy();
+    }
+
     /** See {@link Change.Marked}. It is 0 before that. */
     public long mark() {
         return mark;

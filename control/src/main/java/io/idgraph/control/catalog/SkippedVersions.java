@@ -9,11 +9,23 @@ import java.util.List;
  * The ranges of versions that a catalog's {@link Leaps} have passed over. They are far longer than the runs of
  * changes between them, so an earlier version that lies in one is from another history.
  */
-final class SkippedVersions {
+public final class SkippedVersions {
 
     private final List<Range> ranges = new ArrayList<>();
 
     private record Range(long after, long before) {}
+
+    public static SkippedVersions read(ByteReader in) {
+        var skipped = new SkippedVersions();
+        skipped.restore(in);
+        return skipped;
+    }
+
+    SkippedVersions copy() {
+        var copy = new SkippedVersions();
+        copy.ranges.addAll(ranges);
+        return copy;
+    }
 
     void add(long after, long before) {
         if (before > after + 1) {
@@ -21,7 +33,7 @@ final class SkippedVersions {
         }
     }
 
-    boolean contains(long version) {
+    public boolean contains(long version) {
         return ranges.reversed().stream()
                 .takeWhile(range -> version < range.before())
                 .anyMatch(range -> range.after() < version);
@@ -35,7 +47,7 @@ final class SkippedVersions {
         ranges.addAll(in.list(item -> new Range(item.varint(), item.varint())));
     }
 
-    void writeTo(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         out.list(ranges, (range, item) -> item.varint(range.after()).varint(range.before()));
     }
 }

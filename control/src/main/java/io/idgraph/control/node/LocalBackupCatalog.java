@@ -10,6 +10,7 @@ import io.idgraph.control.catalog.ApiKeys;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.SettingDates;
+import io.idgraph.control.catalog.SkippedVersions;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
@@ -126,6 +127,16 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
     @Override
     public boolean hasHad(long version) {
         return version <= copy.catalog().version() && !copy.catalog().hasSkipped(version);
+    }
+
+    @Override
+    public CompletableFuture<Void> advance(long deadline) {
+        return link.commit(deadline, new Change.Leapt(0, 0, 0, 0));
+    }
+
+    @Override
+    public SkippedVersions skippedVersions() {
+        return copy.catalog().skippedVersions();
     }
 
     @Override
