@@ -17,4 +17,4 @@ harmless. Names without nonces and a tombstone for each would do it, but those c
 each shard. Encrypting the log with keys that pruning destroys would too, and is a new archive format. Tombstones only for
 uploads without an answer would be few, but a successor would need each name committed beforehand, and a duplicate of an
 answered request would still pass. None was built, nor was an upload [that pruning can abort](bugs/late-upload-passes-purge.md). A [leader that wakes](bugs/sleeping-leader-uploads-purged-values.md) no longer begins such an upload. A late
-object goes with the next pass of the pruner that reaches its date.
+object goes with the next pass of the pruner that reaches its date. Since level 3, [pruning does abort it](fenced-uploads.md).

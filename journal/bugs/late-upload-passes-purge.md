@@ -1,4 +1,4 @@
-# An upload can land behind `archive_purged_to` (open)
+# An upload can land behind `archive_purged_to`
 
 - **Found by** a review of purges. A model then showed it on real nodes with `--keep 1s` and a store that held one upload back. The object stayed for 13 seconds.
 - **It shows** in a test that puts a log object back after its pruning. The field has passed the erasure, and the archive has her values until the next pass.
@@ -8,3 +8,5 @@
 - **That does not rule out a fix,** as a second model showed. An upload could be made refusable with no change of format: pruning could abort a multipart upload, or remove the folder of a temporary
   file. [A log under keys that pruning destroys](../archive-limits.md) would do too. None was tried.
 - **Test:** `PurgeTest.anUploadThatLandsAfterThePurgeBringsNoValueBack` is expected to fail.
+
+Settled: from level 3 [the pruner aborts such an upload](../fenced-uploads.md), and the test holds a real one back.

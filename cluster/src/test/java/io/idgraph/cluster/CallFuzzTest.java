@@ -173,6 +173,7 @@ class CallFuzzTest {
         add(
                 Method.UPLOAD_SNAPSHOT,
                 new ByteWriter().i64(1).string("/archive").add(new SnapshotId(1, 1, 0, 5, 0)::writeTo));
+        add(Method.CONFIRM_SNAPSHOT, new ByteWriter().add(new SnapshotId(1, 1, 0, 5, 0)::writeTo));
         for (Method load : List.of(Method.LOAD_RECORDS, Method.LOAD_HOME)) {
             ByteWriter standIn = new TenantRef(905, 7).writeTo(new ByteWriter().varint(tenant.home()));
             add(load, standIn.string("/archive").string("object").varint(100));

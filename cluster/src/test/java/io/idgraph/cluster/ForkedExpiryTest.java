@@ -34,9 +34,9 @@ class ForkedExpiryTest extends ColdRestoreFixture {
         archive.archive();
         expireCookiesAfter(archivedDays);
         cluster.world.runFor(10_000);
+        cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(TWENTY_DAYS));
         markAndStart(copies);
         awaitCensus();
-        cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(TWENTY_DAYS));
         cluster.world.runFor(90_000);
         assertThat(has("shop", "cookie:c")).as("under the old policy").isFalse();
 

@@ -17,6 +17,7 @@ import io.idgraph.replication.Member;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.SimulatedStore;
 import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -200,20 +202,74 @@ class PurgeTest extends PurgeFixture {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "nothing fences an upload that is still on its way", withExceptions = AssertionError.class)
-    void anUploadThatLandsAfterThePurgeBringsNoValueBack() {
+    /** The store holds the first upload with her values back until the purge is over. Its writer may have died by then. */
+    @ParameterizedTest
+    @CsvSource({
+        "/log/, WRITE, true",
+        "/log/, WRITE, false",
+        "/log/, OPEN, false",
+        "/tenants/, WRITE, true",
+        "/tenants/, OPEN, false"
+    })
+    void anUploadThatLandsAfterThePurgeBringsNoValueBack(String folder, SimulatedStore.Step step, boolean writerDies) {
+        TenantEntry shop = fixture.tenant("shop", 1);
+        writeOthers(shop);
         archiveFor(Duration.ofMinutes(1));
-        TenantEntry shop = tenantWithAda(1);
-        long erasure = erase(shop, 0);
         cluster.world.runFor(7_000);
-        var delayed = cluster.world.store("/delayed");
-        fixture.store().copyTo(delayed);
-        delayed.names().stream().filter(name -> !name.contains("/log/")).forEach(delayed::lose);
+        SimulatedStore.Hold upload = fixture.store().holdNext(step, name -> name.contains(folder));
+        cluster.write("n0", shop, link(1, LOGIN, EMAIL, COOKIE));
+        if (folder.equals("/tenants/")) {
+            fixture.beginSnapshots().cancel(false);
+        }
+        within(Duration.ofSeconds(10), upload::hasCall);
+        if (writerDies) {
+            cluster.nodeMachines().forEach(Machine::kill);
+            cluster.startStopped();
+        } else if (folder.equals("/tenants/")) {
+            handOver(ShardEntry.CONTROL_GROUP);
+        } else if (step == SimulatedStore.Step.WRITE) {
+            handOver(fixture.describe(shop).home());
+        }
+        cluster.world.runFor(10_000);
+        long erasure = erase(shop, 0);
         within(Duration.ofMinutes(10), () -> fixture.describe(shop).archivePurgedTo() == erasure);
 
-        delayed.copyTo(fixture.store());
+        upload.release();
+        cluster.world.runFor(1_000);
+
         assertThat(ada.inArchive()).isEmpty();
+        assertThat(fixture.store().drafts()).allMatch(draft -> !draft.name().contains("/tenants/"));
+    }
+
+    @Test
+    void anUploadThatCannotBeAbortedHoldsThePurgeBack() {
+        TenantEntry shop = fixture.tenant("shop", 1);
+        archiveFor(Duration.ofMinutes(1));
+        cluster.world.runFor(7_000);
+        SimulatedStore.Hold upload =
+                fixture.store().holdNext(SimulatedStore.Step.WRITE, name -> name.contains("/log/"));
+        cluster.write("n0", shop, link(1, LOGIN, EMAIL, COOKIE));
+        within(Duration.ofSeconds(10), upload::hasCall);
+        fixture.store().setRefusesAborts(true);
+        handOver(fixture.describe(shop).home());
+        long erasure = erase(shop, 0);
+
+        cluster.world.runFor(Duration.ofMinutes(10).toMillis());
+
+        assertThat(ada.inArchive()).isEmpty();
+        assertThat(fixture.describe(shop).archivePurgedTo()).isZero();
+        fixture.store().setRefusesAborts(false);
+        within(Duration.ofMinutes(2), () -> fixture.describe(shop).archivePurgedTo() == erasure);
+    }
+
+    private void handOver(int shard) {
+        List<String> nodes = List.of("n0", "n1", "n2");
+        String leader = nodes.stream()
+                .filter(node -> cluster.node(node).replicas().group(shard).isLeader())
+                .findAny()
+                .orElseThrow();
+        cluster.node(leader).replicas().group(shard).transferLeadership(nodes.get((nodes.indexOf(leader) + 1) % 3));
+        cluster.world.runFor(1_000);
     }
 
     @Test

@@ -22,6 +22,30 @@ public interface ObjectStore {
     /** Does nothing if there is no such object. */
     CompletableFuture<Void> delete(String name);
 
+    /** Begins an upload that anybody can abort. It stores no content yet. The name must lie in a folder. */
+    CompletableFuture<Draft> open(String name);
+
+    /** Like {@link #create}, and ends the draft. It fails once the draft is aborted, however long it has been on its way. */
+    CompletableFuture<Boolean> publish(Draft draft, byte[] bytes);
+
+    /** Those that are open for any name beneath a folder, which must lie directly in the top one. Some may have ended. */
+    CompletableFuture<List<Draft>> drafts(String folder);
+
+    /** Does nothing if it has ended. Afterwards, its object either exists already or never will. */
+    CompletableFuture<Void> abort(Draft draft);
+
+    /** An upload that has begun. Only its store can read the ID. */
+    record Draft(String name, String id) {
+        /** The one whose {@link #drafts} has it. */
+        public String folder() {
+            return name.substring(0, name.indexOf('/') + 1);
+        }
+
+        public StoreException aborted() {
+            return new StoreException(StoreException.Kind.UNREACHABLE, "an upload took so long that it was aborted");
+        }
+    }
+
     /** Whether another place may silently take its writes and deletions for a while. */
     default boolean canBeUnmounted() {
         return true;

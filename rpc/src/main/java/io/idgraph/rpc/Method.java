@@ -92,7 +92,8 @@ public enum Method {
     LIST_POSITIONS_KEPT,
     LIST_STAND_IN_MEMBERS,
     /** Since level 3. */
-    REPORT_LOOKUP_RANGES;
+    REPORT_LOOKUP_RANGES,
+    CONFIRM_SNAPSHOT;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

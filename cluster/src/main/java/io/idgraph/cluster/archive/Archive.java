@@ -1,9 +1,11 @@
 package io.idgraph.cluster.archive;
 
 import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.ObjectStore.Draft;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -55,7 +58,12 @@ public final class Archive {
 
     /** May be repeated. Fails with {@code CONFLICT} if the name has other content. */
     public CompletableFuture<Void> put(String name, ByteWriter content) {
-        return create(name, content).thenAccept(isOurs -> {
+        return put(name, content, Fence.NONE);
+    }
+
+    /** The same for an object with identifiers. */
+    public CompletableFuture<Void> put(String name, ByteWriter content, Fence fence) {
+        return create(name, content, fence).thenAccept(isOurs -> {
             if (!isOurs) {
                 throw new ServiceException(Failure.CONFLICT, "the archive " + url + " has another " + name);
             }
@@ -64,6 +72,11 @@ public final class Archive {
 
     /** Whether the name now has this content. Of several callers with different content, at most one gets true. */
     public CompletableFuture<Boolean> create(String name, ByteWriter content) {
+        return create(name, content, Fence.NONE);
+    }
+
+    /** The same for an object with identifiers. */
+    public CompletableFuture<Boolean> create(String name, ByteWriter content, Fence fence) {
         if (content.size() > CONTENT_BYTES_MAX) {
             return ServiceException.failed(Failure.TOO_LARGE, name + " is too large for the archive");
         }
@@ -73,7 +86,7 @@ public final class Archive {
                 .i32(checksum(name, content.array(), 0, content.size()))
                 .followedBy(content.reader());
         return explained(requireClaim(name)
-                .thenCompose(_ -> store.create(name, object))
+                .thenCompose(_ -> upload(name, object, fence))
                 .thenCompose(isNew -> confirm(name, isNew))
                 .thenCompose(isNew -> isNew
                         ? CompletableFuture.completedFuture(true)
@@ -106,8 +119,22 @@ public final class Archive {
     }
 
     public CompletableFuture<Void> delete(String name) {
-        CompletableFuture<Void> deleting =
-                store.canBeUnmounted() ? mount.checked(name, () -> store.delete(name), _ -> true) : store.delete(name);
+        return remove(name, () -> store.delete(name));
+    }
+
+    /** The uploads that have begun behind a {@link Fence} in this cluster's folder, and may not have ended. */
+    public CompletableFuture<List<Draft>> drafts(long cluster) {
+        String folder = ArchivePaths.folder(cluster);
+        return explained(
+                mount.checked(folder, () -> store.drafts(folder), found -> found.isEmpty() && store.canBeUnmounted()));
+    }
+
+    public CompletableFuture<Void> abort(Draft draft) {
+        return remove(draft.name(), () -> store.abort(draft));
+    }
+
+    private CompletableFuture<Void> remove(String name, Supplier<CompletableFuture<Void>> call) {
+        CompletableFuture<Void> deleting = store.canBeUnmounted() ? mount.checked(name, call, _ -> true) : call.get();
         return explained(deleting.whenComplete((_, thrown) -> faults.deleted(thrown == null ? null : causeOf(thrown))));
     }
 
@@ -197,6 +224,22 @@ public final class Archive {
 
     private CompletableFuture<Optional<byte[]>> find(String name) {
         return mount.checked(name, () -> mount.find(name), found -> found.isEmpty() && !ArchivePaths.isClaim(name));
+    }
+
+    private CompletableFuture<Boolean> upload(String name, byte[] object, Fence fence) {
+        if (!fence.hasDraft()) {
+            return fence.confirmation().get().thenCompose(_ -> store.create(name, object));
+        }
+        return store.open(name)
+                .thenCompose(draft -> CompletableFuture.completedFuture(draft)
+                        .thenCompose(_ -> fence.confirmation().get())
+                        .thenCompose(_ -> store.publish(draft, object))
+                        .whenComplete((_, thrown) -> {
+                            if (thrown != null) {
+                                // If this fails too, the pruner does it.
+                                Futures.detach(explained(store.abort(draft)));
+                            }
+                        }));
     }
 
     /** An object that an unmount has overtaken must go, or the bare directory would list it. */

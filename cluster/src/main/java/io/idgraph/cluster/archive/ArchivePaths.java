@@ -2,7 +2,9 @@ package io.idgraph.cluster.archive;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -17,6 +19,7 @@ import java.util.regex.Pattern;
  *     ...-CLUSTER                            the folder of that one in its own archive, if it had one at the restore
  * CLUSTER/next                               the setting that followed, once it was committed. A running cluster deletes this
  * CLUSTER/damage                             what a check found
+ * CLUSTER/drafts/, CLUSTER/.draft-*          a bucket's or a directory's uploads that have not ended
  * CLUSTER/extents/OBJECTS-MILLIS-NONCE       each shard's count of log objects, and a bound on pruning. Each replaces the one before
  * CLUSTER/extents/kept                       there has been one, so there must be one, and its bound holds
  * CLUSTER/rivals/CLUSTER                     one that began while this one, or a forebear, was still writing
@@ -33,11 +36,16 @@ public final class ArchivePaths {
     static final String FORKS = ERAS + "forks/";
 
     private static final Pattern NUMBER = Pattern.compile("[0-9a-f]{16}/?");
+    private static final Pattern PART = Pattern.compile("([0-9a-f]{16})/tenants/([0-9a-f]{16})/([^/]+)/.+");
 
     private ArchivePaths() {}
 
     public static String era(long era) {
         return ERAS + number(era);
+    }
+
+    static String folder(long cluster) {
+        return number(cluster) + "/";
     }
 
     public static String claim(long cluster) {
@@ -114,6 +122,17 @@ public final class ArchivePaths {
 
     public static String parts(SnapshotId snapshot) {
         return tenant(snapshot.cluster(), snapshot.lineage()) + snapshot.name() + "/";
+    }
+
+    /** Empty for any other name. */
+    public static Optional<SnapshotId> snapshotOfPart(String name) {
+        Matcher parts = PART.matcher(name);
+        return parts.matches()
+                ? SnapshotId.parse(
+                        HexFormat.fromHexDigitsToLong(parts.group(1)),
+                        HexFormat.fromHexDigitsToLong(parts.group(2)),
+                        parts.group(3))
+                : Optional.empty();
     }
 
     public static String manifest(SavedSnapshot snapshot) {

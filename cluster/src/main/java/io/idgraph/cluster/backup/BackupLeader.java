@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.archive.Archives.Destination;
+import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
@@ -48,6 +49,11 @@ final class BackupLeader {
             BackupAsk ask = in.constant(BackupAsk.values());
             GroupCalls.requireLeader(replicas.group(ShardEntry.CONTROL_GROUP));
             return refresh().thenCompose(_ -> answer(ask, in));
+        });
+        calls.serve(Method.CONFIRM_SNAPSHOT, (_, in) -> {
+            var snapshot = SnapshotId.read(in);
+            GroupCalls.requireLeader(replicas.group(ShardEntry.CONTROL_GROUP));
+            return refresh().thenApply(_ -> new ByteWriter().bool(duty != null && duty.isUnsettled(snapshot)));
         });
         context.loop().every(TICK_MILLIS, this::tick);
     }

@@ -4,6 +4,7 @@ import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.snapshot.Patience;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Problem;
@@ -109,6 +110,10 @@ final class Duty {
                 .thenCompose(taken -> new Patience(context.loop(), PATIENCE_MILLIS)
                         .with(() -> bars.save(backup.tenant(), taken.position()))
                         .thenApply(_ -> taken));
+    }
+
+    boolean isUnsettled(SnapshotId snapshot) {
+        return schedule.isUnsettled(snapshot);
     }
 
     boolean isUnborn(long lineage) {

@@ -3,6 +3,7 @@ package io.idgraph.cluster.backup;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Archives.Destination;
+import io.idgraph.cluster.archive.Fence;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotListing;
 import io.idgraph.cluster.archive.Sweep;
@@ -12,6 +13,7 @@ import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -132,9 +134,11 @@ final class LogPruner {
                 name -> name.millis() < before && !needs.ofOthers().includes(name);
         Predicate<LogObjectName> isUnneeded = isExpired.and(
                 name -> name.millis() < unneededBefore && !needs.ofLaggards().includes(name));
-        var thinning = new Thinning(archive, laggards.keySet());
+        var thinning = new Thinning(
+                archive, laggards.keySet(), Fence.at(context.directory().level(), this::confirmLeadership));
         var datesLeft = new LongSummaryStatistics();
         CompletableFuture<Void> pass = context.requireInForce(cluster, retention)
+                .thenCompose(_ -> new OpenUploads(archive, cluster, schedule).abortBefore(before, datesLeft))
                 .thenCompose(_ -> pruneGone(retention))
                 .thenCompose(_ -> needs.ofLaggards().readManifests())
                 .thenCompose(_ -> needs.ofOthers().readManifests())
@@ -168,6 +172,15 @@ final class LogPruner {
             List<LogObjectName> old = expiredAmong(inOrder, isExpired, datesLeft);
             return keepLastNumber(inOrder, old.size(), nowMillis)
                     .thenCompose(_ -> Sweep.over(old, 1, name -> archive.delete(name.text())));
+        });
+    }
+
+    /** One leader's passes follow each other, so only another's could pass an object that this one is writing. */
+    private CompletableFuture<Void> confirmLeadership() {
+        return context.directory().refresh(context.deadline()).thenRun(() -> {
+            if (!context.directory().censuses().isTakenHere()) {
+                throw ServiceException.tryOtherNode();
+            }
         });
     }
 

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archives.Destination;
+import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.backup.TenantBackup.Step;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Problem;
@@ -43,6 +44,12 @@ final class SnapshotSchedule {
     @Nullable
     TenantBackup find(long lineage) {
         return byLineage.get(lineage);
+    }
+
+    /** Whether it may yet appear in the archive, as far as this leader knows. */
+    boolean isUnsettled(SnapshotId snapshot) {
+        TenantBackup tenant = find(snapshot.lineage());
+        return tenant != null && tenant.unsettled().contains(snapshot);
     }
 
     List<Problem> problems() {

@@ -26,21 +26,28 @@ import java.util.stream.Collectors;
  * @param nonce keeps apart the objects of two leaders
  */
 public record LogObjectName(long cluster, int shard, long millis, long sequence, int nonce) {
-    private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-(\\d{1,18})-([0-9a-f]{8})");
+    private static final Pattern FORM =
+            Pattern.compile("[0-9a-f]{16}/log/0{8}([0-9a-f]{8})/([0-9a-f]{16})-(\\d{1,18})-([0-9a-f]{8})");
 
     /** Oldest first. Others may have put files there too. */
     public static CompletableFuture<List<LogObjectName>> list(Archive archive, long cluster, int shard) {
-        return archive.list(ArchivePaths.log(cluster, shard))
+        String folder = ArchivePaths.log(cluster, shard);
+        return archive.list(folder)
                 .thenApply(children -> children.stream()
-                        .map(FORM::matcher)
-                        .filter(Matcher::matches)
-                        .map(parts -> new LogObjectName(
-                                cluster,
-                                shard,
-                                HexFormat.fromHexDigitsToLong(parts.group(1)),
-                                Long.parseLong(parts.group(2)),
-                                HexFormat.fromHexDigits(parts.group(3))))
+                        .flatMap(child -> parse(cluster, folder + child).stream())
                         .toList());
+    }
+
+    /** Undoes {@link #text}, and is empty for any other name in the cluster's folder. */
+    public static Optional<LogObjectName> parse(long cluster, String text) {
+        return Optional.of(FORM.matcher(text))
+                .filter(Matcher::matches)
+                .map(parts -> new LogObjectName(
+                        cluster,
+                        HexFormat.fromHexDigits(parts.group(1)),
+                        HexFormat.fromHexDigitsToLong(parts.group(2)),
+                        Long.parseLong(parts.group(3)),
+                        HexFormat.fromHexDigits(parts.group(4))));
     }
 
     /** The shards that have written any. */

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.logarchive;
 
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Fence;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.history.History;
@@ -64,15 +65,20 @@ final class Shipment {
                                 droppedBefore, own -> senderOf(own.getIntKey()).skipTo(own.getLongValue()));
                     }
                 })
-                .thenCompose(_ -> confirmLeadership())
                 .thenCompose(_ -> upload())
                 .thenCompose(this::commit)
                 .thenApply(_ -> isFull());
     }
 
-    /** A leader that has slept would upload purged values under today's date. One that is only cut off must still save its last records. */
-    private CompletableFuture<?> confirmLeadership() {
-        return records.size() > 0 && context.directory().lateMillis() - ledAtMillis > UNCONFIRMED_MILLIS_MAX
+    /**
+     * A purge waits for this replica, unless the cluster has given it up. So only a leader that may have slept asks a
+     * quorum. One that is merely cut off must still save its last records.
+     */
+    private CompletableFuture<?> confirmUnpurged() {
+        if (!shard.group().isLeader() || senders.values().stream().anyMatch(Sender::hasPurgedRecords)) {
+            return CompletableFuture.failedFuture(ServiceException.tryOtherNode());
+        }
+        return context.directory().lateMillis() - ledAtMillis > UNCONFIRMED_MILLIS_MAX
                 ? shard.group().readBarrier()
                 : CompletableFuture.completedFuture(null);
     }
@@ -121,7 +127,10 @@ final class Shipment {
                 context.loop().random().nextInt());
         return destination
                 .archive()
-                .put(name.text(), new LogObject(owners, records.reader()).encode())
+                .put(
+                        name.text(),
+                        new LogObject(owners, records.reader()).encode(),
+                        Fence.at(context.directory().level(), this::confirmUnpurged))
                 .thenApply(_ -> sequence + 1);
     }
 
@@ -167,6 +176,7 @@ final class Shipment {
 
         private ArchiveMarks.Span span;
         private boolean mustWait;
+        private long firstAdded = Long.MAX_VALUE;
         private long lastAdded;
 
         Sender(int tenant) {
@@ -176,6 +186,18 @@ final class Shipment {
             span = marks.spanOf(tenant);
             // The records of a tenant that has been freed count as done.
             mustWait = entry == null && !isDropped(tenant);
+            // Purged records stay in their blocks until those are compacted.
+            skipTo(purgedThrough());
+        }
+
+        boolean hasPurgedRecords() {
+            return firstAdded <= purgedThrough();
+        }
+
+        private long purgedThrough() {
+            return Math.min(
+                    shard.histories().effective().barredThrough(tenant),
+                    log.droppedThrough().get(tenant));
         }
 
         long reached() {
@@ -201,6 +223,7 @@ final class Shipment {
                     : afterMove(tenant, homeOf(tenant), unsent.follows());
             mustWait = verdict == Arrivals.Verdict.WAIT;
             if (!mustWait) {
+                firstAdded = Math.min(firstAdded, unsent.before() + 1);
                 lastAdded = record.lastPosition();
                 long from = verdict == Arrivals.Verdict.UNBROKEN ? span.from() : unsent.follows();
                 span = new ArchiveMarks.Span(tenant, from, lastAdded);

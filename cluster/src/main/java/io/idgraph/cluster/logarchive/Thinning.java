@@ -3,6 +3,7 @@ package io.idgraph.cluster.logarchive;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Fence;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.wire.ByteWriter;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * Replaces expired log objects with ones that have only the records of a few tenants, which still need them. Those keep
  * their dates and numbers, and their nonce stands for the tenants.
  */
-public record Thinning(Archive archive, Set<Long> lineages) {
+public record Thinning(Archive archive, Set<Long> lineages, Fence fence) {
     /** Gives whether the object now has no other tenant's records. One that cannot be read stays. */
     public CompletableFuture<Boolean> apply(LogObjectName name) {
         var thinned =
@@ -25,7 +26,7 @@ public record Thinning(Archive archive, Set<Long> lineages) {
         }
         return Archive.flawIn(archive.get(name.text())
                         .thenCompose(content -> archive.create(
-                                thinned.text(), thin(LogObject.read(content)).encode()))
+                                thinned.text(), thin(LogObject.read(content)).encode(), fence))
                         // An interrupted pass may have made it from another copy.
                         .thenCompose(isOurs -> isOurs ? completedFuture(null) : archive.get(thinned.text()))
                         .thenCompose(_ -> archive.delete(name.text())))

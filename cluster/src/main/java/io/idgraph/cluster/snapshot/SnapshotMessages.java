@@ -22,13 +22,15 @@ final class SnapshotMessages {
         }
     }
 
-    record UploadSnapshot(long pin, String url, SnapshotId snapshot) {
+    /** @param isFenced never before {@code Feature.FENCED_UPLOADS}, nor for a lone snapshot */
+    record UploadSnapshot(long pin, String url, SnapshotId snapshot, boolean isFenced) {
         static UploadSnapshot read(ByteReader in) {
-            return new UploadSnapshot(in.i64(), in.string(), SnapshotId.read(in));
+            return new UploadSnapshot(in.i64(), in.string(), SnapshotId.read(in), in.hasMore() && in.bool());
         }
 
         ByteWriter encode() {
-            return new ByteWriter().i64(pin).string(url).add(snapshot::writeTo);
+            ByteWriter out = new ByteWriter().i64(pin).string(url).add(snapshot::writeTo);
+            return isFenced ? out.bool(true) : out;
         }
     }
 

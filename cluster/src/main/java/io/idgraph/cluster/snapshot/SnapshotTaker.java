@@ -8,6 +8,7 @@ import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.snapshot.SnapshotMessages.UploadSnapshot;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -61,9 +62,11 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
         List<SnapshotUploads.Pin> pins = new ArrayList<>(List.of(SnapshotUploads.Pin.read(opened)));
         pins.addAll(opened.list(SnapshotUploads.Pin::read));
         SnapshotPart[] parts = new SnapshotPart[pins.size()];
+        boolean isFenced = Feature.FENCED_UPLOADS.isOnAt(context.directory().level())
+                && id.cluster() == archives.setting().cluster();
         var hasEnded = new AtomicBoolean();
         return Sweep.over(IntStream.range(0, parts.length).boxed().toList(), parts.length, i -> {
-                    ByteWriter request = new UploadSnapshot(pins.get(i).id(), url, id).encode();
+                    ByteWriter request = new UploadSnapshot(pins.get(i).id(), url, id, isFenced).encode();
                     return await(pins.get(i).node(), tenant.home(), request, hasEnded)
                             .thenAccept(part -> parts[i] = part);
                 })

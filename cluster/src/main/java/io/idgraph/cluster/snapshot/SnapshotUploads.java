@@ -2,6 +2,7 @@ package io.idgraph.cluster.snapshot;
 
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.Fence;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.home.Sequencers;
@@ -14,6 +15,7 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.StateMachine.Snapshot;
@@ -83,7 +85,7 @@ public final class SnapshotUploads {
         });
         calls.serve(Method.UPLOAD_SNAPSHOT, (_, in) -> {
             var request = UploadSnapshot.read(in);
-            return Setbacks.carry(poll(request.pin(), request.url(), request.snapshot()));
+            return Setbacks.carry(poll(request));
         });
     }
 
@@ -166,8 +168,26 @@ public final class SnapshotUploads {
         }
     }
 
+    /** Only a snapshot that the present control leader is taking holds back the archive's purges. */
+    private CompletableFuture<?> confirm(SnapshotId snapshot) {
+        return context.groups()
+                .toLeader(
+                        ShardEntry.CONTROL_GROUP,
+                        Method.CONFIRM_SNAPSHOT,
+                        new ByteWriter().add(snapshot::writeTo),
+                        context.deadline())
+                .thenAccept(isWanted -> {
+                    if (!isWanted.bool()) {
+                        throw new ServiceException(
+                                Failure.GONE, "the snapshot was given up, since the control leader changed");
+                    }
+                });
+    }
+
     /** Replies with the part once it is stored, or in a while with nothing. */
-    private CompletableFuture<ByteWriter> poll(long id, String url, SnapshotId snapshot) {
+    private CompletableFuture<ByteWriter> poll(UploadSnapshot request) {
+        long id = request.pin();
+        SnapshotId snapshot = request.snapshot();
         Pinned found = pinned.get(id);
         if (found == null) {
             throw Upload.interrupted();
@@ -177,7 +197,12 @@ public final class SnapshotUploads {
         }
         keep(id, found.upload());
         var answer = new CompletableFuture<Optional<SnapshotPart>>();
-        Futures.forward(found.upload().into(archives.open(url), snapshot).thenApply(Optional::of), answer);
+        Fence fence = request.isFenced() ? new Fence(true, () -> confirm(snapshot)) : Fence.NONE;
+        Futures.forward(
+                found.upload()
+                        .into(archives.open(request.url()), snapshot, fence)
+                        .thenApply(Optional::of),
+                answer);
         context.loop().schedule(POLL_MILLIS, () -> answer.complete(Optional.empty()));
         return answer.thenApply(part -> new ByteWriter().optional(part.orElse(null), SnapshotPart::writeTo));
     }

@@ -2,6 +2,7 @@ package io.idgraph.cluster.snapshot;
 
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.archive.Archive;
+import io.idgraph.cluster.archive.Fence;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.StateMachine.Snapshot;
@@ -28,6 +29,7 @@ final class Upload {
     private final Snapshot scan;
     private final long memoryBytes;
     private final CompletableFuture<SnapshotPart> result = new CompletableFuture<>();
+    private Fence fence = Fence.NONE;
     private boolean hasBegun;
     private boolean isScanned;
     private int objects;
@@ -43,9 +45,10 @@ final class Upload {
     }
 
     /** Only the first call begins it. */
-    CompletableFuture<SnapshotPart> into(Archive archive, SnapshotId snapshot) {
+    CompletableFuture<SnapshotPart> into(Archive archive, SnapshotId snapshot, Fence fence) {
         if (!hasBegun) {
             hasBegun = true;
+            this.fence = fence;
             addObject(archive, snapshot);
         }
         return result;
@@ -113,6 +116,6 @@ final class Upload {
         }
         bytes += content.size();
         String name = SnapshotPart.objectName(snapshot, id, objects++);
-        return new Patience(shared.loop(), PUT_PATIENCE_MILLIS).with(() -> archive.put(name, content));
+        return new Patience(shared.loop(), PUT_PATIENCE_MILLIS).with(() -> archive.put(name, content, fence));
     }
 }

@@ -16,6 +16,9 @@ public enum Feature {
     /** The status of backups says which tenants have their whole log in the archive. */
     BIRTHS_IN_BACKUP_STATUS(Levels.THIRD),
 
+    /** The archive's objects with identifiers begin as drafts, which the pruner can abort. */
+    FENCED_UPLOADS(Levels.THIRD),
+
     /** A request to recover a tenant can accept that erasures are lost. */
     LOST_ERASURES_CONSENT(Levels.THIRD),
 

@@ -1,6 +1,7 @@
 package io.idgraph.server.store;
 
 import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.ObjectStore.Draft;
 import io.idgraph.platform.StoreException;
 import java.util.List;
 
@@ -14,4 +15,12 @@ interface BlockingStore {
     List<String> list(String folder) throws StoreException;
 
     void delete(String name) throws StoreException;
+
+    Draft open(String name) throws StoreException;
+
+    boolean publish(Draft draft, byte[] bytes, Runnable onProgress) throws StoreException;
+
+    List<Draft> drafts(String folder) throws StoreException;
+
+    void abort(Draft draft) throws StoreException;
 }

@@ -1,6 +1,7 @@
 package io.idgraph.server.store;
 
 import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.ObjectStore.Draft;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
 import io.idgraph.platform.system.OwnerOnly;
@@ -17,17 +18,24 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Objects as files that only the node's user can read, in a directory that all nodes have mounted. */
 record DirectoryStore(Path root) implements BlockingStore {
     private static final String DRAFT_PREFIX = ".draft-";
     private static final Duration DRAFT_LIFE = Duration.ofHours(1);
+
+    /** Of a {@link Draft}: its ID, and its object's name within the top folder, with commas for slashes. */
+    private static final Pattern OPEN_DRAFT = Pattern.compile("\\.draft-([0-9a-f-]{36}),(.+)");
 
     /** A hard link makes a whole file appear unless the name is taken, on NFS too. A rename would replace it. */
     @Override
@@ -36,21 +44,77 @@ record DirectoryStore(Path root) implements BlockingStore {
         Path folder = Objects.requireNonNull(file.getParent());
         try {
             OwnerOnly.createDirectories(folder);
-            Path draft = Files.createTempFile(folder, DRAFT_PREFIX, "");
-            try {
-                Files.write(draft, bytes, StandardOpenOption.WRITE);
-                sync(draft);
-                Files.createLink(file, draft);
-                return true;
-            } catch (FileAlreadyExistsException _) {
-                return false;
-            } finally {
-                Files.deleteIfExists(draft);
-                sync(folder);
-            }
+            return link(Files.createTempFile(folder, DRAFT_PREFIX, ""), file, bytes);
         } catch (IOException e) {
             throw explain(e);
         }
+    }
+
+    /** It needs no sync, since a draft that is lost only fails its upload. */
+    @Override
+    public Draft open(String name) throws StoreException {
+        var draft = new Draft(name, UUID.randomUUID().toString());
+        try {
+            OwnerOnly.createDirectories(root.resolve(draft.folder()));
+            Files.createFile(
+                    root.resolve(nameOf(draft)),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            return draft;
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
+    @Override
+    public boolean publish(Draft draft, byte[] bytes, Runnable onProgress) throws StoreException {
+        try {
+            return link(root.resolve(nameOf(draft)), root.resolve(draft.name()), bytes);
+        } catch (NoSuchFileException _) {
+            throw draft.aborted();
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
+    @Override
+    public List<Draft> drafts(String folder) throws StoreException {
+        return filesIn(folder).stream()
+                .map(file -> OPEN_DRAFT.matcher(file.getFileName().toString()))
+                .filter(Matcher::matches)
+                .map(parts -> new Draft(folder + parts.group(2).replace(',', '/'), parts.group(1)))
+                .toList();
+    }
+
+    /** No link can be made to a file that has none left, even by a call that the file server has been holding. */
+    @Override
+    public void abort(Draft draft) throws StoreException {
+        delete(nameOf(draft));
+    }
+
+    private static String nameOf(Draft draft) {
+        String within = draft.name().substring(draft.folder().length());
+        return draft.folder() + DRAFT_PREFIX + draft.id() + "," + within.replace('/', ',');
+    }
+
+    /** Never creates the draft. */
+    private static boolean link(Path draft, Path file, byte[] bytes) throws IOException {
+        Path folder = Objects.requireNonNull(file.getParent());
+        boolean isNew = true;
+        try {
+            Files.write(draft, bytes, StandardOpenOption.WRITE);
+            sync(draft);
+            // Only now, since a listing drops an empty folder.
+            OwnerOnly.createDirectories(folder);
+            try {
+                Files.createLink(file, draft);
+            } catch (FileAlreadyExistsException _) {
+                isNew = false;
+            }
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        sync(folder);
+        return isNew;
     }
 
     @Override
@@ -71,15 +135,23 @@ record DirectoryStore(Path root) implements BlockingStore {
     @Override
     public List<String> list(String folder) throws StoreException {
         List<String> children = new ArrayList<>();
-        try (Stream<Path> files = Files.list(root.resolve(folder))) {
-            for (Path file : files.toList()) {
-                String name = file.getFileName().toString();
-                if (name.startsWith(DRAFT_PREFIX)) {
-                    dropIfAbandoned(file);
-                } else {
-                    children.add(Files.isDirectory(file) ? name + "/" : name);
-                }
+        for (Path file : filesIn(folder)) {
+            String name = file.getFileName().toString();
+            if (name.startsWith(DRAFT_PREFIX)) {
+                dropIfAbandoned(file);
+            } else {
+                children.add(Files.isDirectory(file) ? name + "/" : name);
             }
+        }
+        if (children.isEmpty() && !folder.isEmpty()) {
+            dropIfEmpty(folder);
+        }
+        return children;
+    }
+
+    private List<Path> filesIn(String folder) throws StoreException {
+        try (Stream<Path> files = Files.list(root.resolve(folder))) {
+            return files.toList();
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (IOException e) {
@@ -87,10 +159,6 @@ record DirectoryStore(Path root) implements BlockingStore {
         } catch (UncheckedIOException e) {
             throw explain(Objects.requireNonNull(e.getCause()));
         }
-        if (children.isEmpty() && !folder.isEmpty()) {
-            dropIfEmpty(folder);
-        }
-        return children;
     }
 
     /** A folder goes with its last object, as in a bucket. */

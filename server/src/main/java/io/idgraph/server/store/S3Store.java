@@ -1,6 +1,7 @@
 package io.idgraph.server.store;
 
 import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.ObjectStore.Draft;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
 import io.idgraph.server.store.S3Clients.Options;
@@ -9,6 +10,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,18 +19,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Objects under a prefix of a bucket. The service must honour {@code If-None-Match} on a PUT. */
+/**
+ * Objects under a prefix of a bucket. The service must honour {@code If-None-Match} on a PUT. A draft is a multipart upload
+ * of one part, with a small object that has its name and ID. Listing the uploads themselves would need another right, and
+ * not every service lists them by a prefix.
+ */
 final class S3Store implements BlockingStore {
     private static final int PRECONDITION_FAILED = 412;
+    private static final int NOT_FOUND = 404;
+    private static final Set<Integer> UNSUPPORTED = Set.of(405, 501);
     private static final int INSUFFICIENT_STORAGE = 507;
     private static final Set<String> FULL_CODES = Set.of("QuotaExceeded", "XMinioAdminBucketQuotaExceeded");
 
@@ -40,10 +50,16 @@ final class S3Store implements BlockingStore {
     private static final Options ASKING = new Options(Duration.ofMinutes(2), true);
     private static final Options INSISTING = new Options(ASKING.silenceMax(), false);
 
+    private static final String DRAFTS = "drafts/";
+
+    /** The ID of every draft where the service has no multipart uploads. It is published by a PUT, which nothing aborts. */
+    private static final String NO_UPLOAD = "";
+
     private final String bucket;
     private final String prefix;
     private final S3Clients maker;
     private final Map<Options, S3Client> clients = new HashMap<>();
+    private volatile boolean lacksMultipart;
 
     /** The prefix is empty or ends in a slash. */
     S3Store(S3Clients maker, String bucket, String prefix) {
@@ -62,7 +78,7 @@ final class S3Store implements BlockingStore {
                             put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"), body));
             return true;
         } catch (SdkException | UncheckedIOException e) {
-            if (e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED) {
+            if (hasStatus(e, PRECONDITION_FAILED)) {
                 return false;
             }
             throw explain(e);
@@ -113,6 +129,126 @@ final class S3Store implements BlockingStore {
         } catch (SdkException | UncheckedIOException e) {
             throw explain(e);
         }
+    }
+
+    @Override
+    public Draft open(String name) throws StoreException {
+        if (lacksMultipart) {
+            return new Draft(name, NO_UPLOAD);
+        }
+        Draft draft;
+        try {
+            draft = new Draft(
+                    name,
+                    client(USUAL)
+                            .createMultipartUpload(begin -> begin.bucket(bucket).key(prefix + name))
+                            .uploadId());
+        } catch (SdkException | UncheckedIOException e) {
+            if (e instanceof S3Exception refusal && UNSUPPORTED.contains(refusal.statusCode())) {
+                lacksMultipart = true;
+                return new Draft(name, NO_UPLOAD);
+            }
+            throw explain(e);
+        }
+        create(markerOf(draft), (name + " " + draft.id()).getBytes(StandardCharsets.UTF_8), () -> {});
+        return draft;
+    }
+
+    @Override
+    public boolean publish(Draft draft, byte[] bytes, Runnable onProgress) throws StoreException {
+        if (draft.id().equals(NO_UPLOAD)) {
+            return create(draft.name(), bytes, onProgress);
+        }
+        boolean isNew = complete(draft, bytes, onProgress);
+        try {
+            if (isNew) {
+                delete(markerOf(draft));
+            } else {
+                abort(draft);
+            }
+        } catch (StoreException _) {
+            // It stays listed, so a pruner will end it.
+        }
+        return isNew;
+    }
+
+    @Override
+    public List<Draft> drafts(String folder) throws StoreException {
+        List<Draft> drafts = new ArrayList<>();
+        for (String marker : list(folder + DRAFTS)) {
+            try {
+                String[] fields =
+                        new String(get(folder + DRAFTS + marker, () -> {}), StandardCharsets.UTF_8).split(" ", 2);
+                var draft = new Draft(fields[0], fields[fields.length - 1]);
+                // Others may have put objects there too.
+                if (markerOf(draft).equals(folder + DRAFTS + marker)) {
+                    drafts.add(draft);
+                }
+            } catch (StoreException e) {
+                if (e.kind() != Kind.MISSING) {
+                    throw e;
+                }
+            }
+        }
+        return drafts;
+    }
+
+    @Override
+    public void abort(Draft draft) throws StoreException {
+        if (draft.id().equals(NO_UPLOAD)) {
+            return;
+        }
+        try {
+            client(USUAL)
+                    .abortMultipartUpload(abort ->
+                            abort.bucket(bucket).key(prefix + draft.name()).uploadId(draft.id()));
+        } catch (SdkException | UncheckedIOException e) {
+            if (!hasStatus(e, NOT_FOUND)) {
+                throw explain(e);
+            }
+        }
+        delete(markerOf(draft));
+    }
+
+    private boolean complete(Draft draft, byte[] bytes, Runnable onProgress) throws StoreException {
+        String key = prefix + draft.name();
+        try {
+            String tag = upload(
+                            bytes,
+                            onProgress,
+                            (client, body) -> client.uploadPart(
+                                    part -> part.bucket(bucket)
+                                            .key(key)
+                                            .uploadId(draft.id())
+                                            .partNumber(1),
+                                    body))
+                    .eTag();
+            onProgress.run();
+            var part = CompletedPart.builder().partNumber(1).eTag(tag).build();
+            client(USUAL)
+                    .completeMultipartUpload(end -> end.bucket(bucket)
+                            .key(key)
+                            .uploadId(draft.id())
+                            .ifNoneMatch("*")
+                            .multipartUpload(whole -> whole.parts(part)));
+            return true;
+        } catch (SdkException | UncheckedIOException e) {
+            if (hasStatus(e, PRECONDITION_FAILED)) {
+                return false;
+            }
+            throw hasStatus(e, NOT_FOUND) ? draft.aborted() : explain(e);
+        }
+    }
+
+    /** Some services' IDs are too long for a name. */
+    private static String markerOf(Draft draft) {
+        return draft.folder()
+                + DRAFTS
+                + UUID.nameUUIDFromBytes((draft.name() + " " + draft.id()).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static boolean hasStatus(RuntimeException e, int status) {
+        return e instanceof S3Exception refusal && refusal.statusCode() == status;
     }
 
     /**

@@ -68,6 +68,30 @@ final class ThreadedStore implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<Draft> open(String name) {
+        return run(name, _ -> store.open(name));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> publish(Draft draft, byte[] bytes) {
+        return run(draft.name(), onProgress -> store.publish(draft, bytes, onProgress));
+    }
+
+    @Override
+    public CompletableFuture<List<Draft>> drafts(String folder) {
+        return run(folder, _ -> store.drafts(folder));
+    }
+
+    @Override
+    public CompletableFuture<Void> abort(Draft draft) {
+        return run(draft.name(), _ -> {
+                    store.abort(draft);
+                    return draft;
+                })
+                .thenAccept(_ -> {});
+    }
+
+    @Override
     public boolean canBeUnmounted() {
         return store instanceof DirectoryStore;
     }

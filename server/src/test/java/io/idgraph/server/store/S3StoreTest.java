@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -144,6 +145,25 @@ class S3StoreTest {
     void itsStatusIsKeptIfTheServiceHangsUp() throws IOException {
         assertThat(refusalOfLargeUpload("507 Insufficient Storage", false).kind())
                 .isEqualTo(StoreException.Kind.FULL);
+    }
+
+    @Test
+    void aServiceWithoutMultipartUploadsStillTakesObjects() throws IOException {
+        List<String> methods = new CopyOnWriteArrayList<>();
+        serve(exchange -> {
+            methods.add(exchange.getRequestMethod());
+            if (exchange.getRequestMethod().equals("POST")) {
+                answer(exchange, 501, "<Error><Code>NotImplemented</Code></Error>");
+            } else {
+                accept(exchange);
+            }
+        });
+        S3Store store = store(Map.of());
+
+        assertThat(store.publish(store.open("object/1"), new byte[1], () -> {})).isTrue();
+        assertThat(store.publish(store.open("object/2"), new byte[1], () -> {})).isTrue();
+
+        assertThat(methods).containsExactly("POST", "PUT", "PUT");
     }
 
     @Test

@@ -2,16 +2,21 @@ package io.idgraph.simulated;
 
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.ObjectStore.Draft;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** An object store that all machines of a world share, and that outlasts them. Calls overtake each other. */
 public final class SimulatedStore {
@@ -20,8 +25,13 @@ public final class SimulatedStore {
     private final World world;
     private final NavigableMap<String, byte[]> share = new TreeMap<>();
     private NavigableMap<String, byte[]> objects = share;
+    private final Set<Draft> drafts = new LinkedHashSet<>();
+    private long draftsOpened;
+    private @Nullable Hold hold;
+    private boolean isMounted = true;
     private boolean full;
     private boolean refusesDeletes;
+    private boolean refusesAborts;
     private Predicate<String> coldNames = _ -> false;
     private Predicate<String> refusedNames = _ -> false;
     private boolean unreachable;
@@ -42,6 +52,10 @@ public final class SimulatedStore {
         refusesDeletes = refuses;
     }
 
+    public void setRefusesAborts(boolean refuses) {
+        refusesAborts = refuses;
+    }
+
     /** It is full for these names alone. */
     public void refuse(Predicate<String> names) {
         refusedNames = names;
@@ -58,6 +72,7 @@ public final class SimulatedStore {
 
     /** In its place is then an empty directory, which takes writes. */
     public void setMounted(boolean isMounted) {
+        this.isMounted = isMounted;
         objects = isMounted ? share : new TreeMap<>();
     }
 
@@ -69,6 +84,42 @@ public final class SimulatedStore {
     /** Each way of a call takes up to this long. */
     public void setDelayMillisMax(int millis) {
         delayMillisMax = millis;
+    }
+
+    /** The calls of an upload. One without a draft has only the second. */
+    public enum Step {
+        OPEN,
+        WRITE
+    }
+
+    /** Keeps the next such call on its way, without an answer, until it is released. */
+    public Hold holdNext(Step step, Predicate<String> names) {
+        hold = new Hold(step, names);
+        return hold;
+    }
+
+    /** A call that is held back, as by a proxy or a file server. */
+    public final class Hold {
+        private final Step step;
+        private final Predicate<String> names;
+        private @Nullable Runnable call;
+
+        private Hold(Step step, Predicate<String> names) {
+            this.step = step;
+            this.names = names;
+        }
+
+        public boolean hasCall() {
+            return call != null;
+        }
+
+        public void release() {
+            world.schedule(0, Objects.requireNonNull(call));
+        }
+    }
+
+    public List<Draft> drafts() {
+        return List.copyOf(drafts);
     }
 
     /** Sorted. */
@@ -110,7 +161,7 @@ public final class SimulatedStore {
         return new ObjectStore() {
             @Override
             public CompletableFuture<Boolean> create(String name, byte[] bytes) {
-                return call(loop, () -> add(name, bytes));
+                return upload(Step.WRITE, name, loop, () -> add(name, bytes));
             }
 
             @Override
@@ -127,6 +178,39 @@ public final class SimulatedStore {
             public CompletableFuture<Void> delete(String name) {
                 return call(loop, () -> remove(name)).thenAccept(_ -> {});
             }
+
+            @Override
+            public CompletableFuture<Draft> open(String name) {
+                return upload(Step.OPEN, name, loop, () -> begin(name));
+            }
+
+            @Override
+            public CompletableFuture<Boolean> publish(Draft draft, byte[] bytes) {
+                return upload(Step.WRITE, draft.name(), loop, () -> {
+                    if (!end(draft)) {
+                        throw draft.aborted();
+                    }
+                    return add(draft.name(), bytes);
+                });
+            }
+
+            @Override
+            public CompletableFuture<List<Draft>> drafts(String folder) {
+                return call(
+                        loop,
+                        () -> drafts.stream()
+                                .filter(draft -> isMounted && draft.folder().equals(folder))
+                                .toList());
+            }
+
+            @Override
+            public CompletableFuture<Void> abort(Draft draft) {
+                return call(loop, () -> {
+                            requireRight(refusesDeletes || refusesAborts);
+                            return end(draft);
+                        })
+                        .thenAccept(_ -> {});
+            }
         };
     }
 
@@ -142,11 +226,28 @@ public final class SimulatedStore {
         return objects.putIfAbsent(name, bytes) == null;
     }
 
+    /** One in the bare directory is not kept, so its upload fails. */
+    private Draft begin(String name) {
+        var draft = new Draft(name, String.valueOf(++draftsOpened));
+        if (isMounted) {
+            drafts.add(draft);
+        }
+        return draft;
+    }
+
+    private boolean end(Draft draft) {
+        return isMounted && drafts.remove(draft);
+    }
+
     private boolean remove(String name) throws StoreException {
-        if (refusesDeletes) {
+        requireRight(refusesDeletes);
+        return objects.remove(name) != null;
+    }
+
+    private static void requireRight(boolean isRefused) throws StoreException {
+        if (isRefused) {
             throw new StoreException(Kind.UNREACHABLE, "access is denied");
         }
-        return objects.remove(name) != null;
     }
 
     private byte[] find(String name) throws StoreException {
@@ -171,11 +272,22 @@ public final class SimulatedStore {
         return children;
     }
 
-    /** A call takes effect even if its process has died since. */
+    private <T> CompletableFuture<T> upload(Step step, String name, Loop loop, Effect<T> effect) {
+        Hold held = hold;
+        return held != null && !held.hasCall() && held.step == step && held.names.test(name)
+                ? call(loop, effect, arrival -> held.call = arrival)
+                : call(loop, effect);
+    }
+
     private <T> CompletableFuture<T> call(Loop loop, Effect<T> effect) {
+        return call(loop, effect, arrival -> world.schedule(delay(), arrival));
+    }
+
+    /** A call takes effect even if its process has died since. */
+    private <T> CompletableFuture<T> call(Loop loop, Effect<T> effect, Consumer<Runnable> way) {
         calls++;
         var done = new CompletableFuture<T>();
-        world.schedule(delay(), () -> {
+        way.accept(() -> {
             try {
                 requireAnswer();
                 T result = effect.apply();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.idgraph.platform.ObjectStore;
+import io.idgraph.platform.ObjectStore.Draft;
 import io.idgraph.platform.StoreException;
 import io.idgraph.platform.StoreException.Kind;
 import io.idgraph.platform.system.SystemLoop;
@@ -91,6 +92,29 @@ class ObjectStoresTest {
         assertThat(failureOf(() -> store.get("a/large")).kind()).isEqualTo(Kind.UNREACHABLE);
     }
 
+    /** The requests are those that store the part, and that complete the upload. */
+    @ParameterizedTest
+    @ValueSource(strings = {"PUT .*partNumber=.*", "POST .*uploadId=.*"})
+    @Tag("long")
+    @RestoreSystemProperties
+    void aRequestThatIsHeldBackUntilItsDraftIsAbortedStoresNothing(String request) throws Exception {
+        try (var server = new S3Server(directory);
+                var proxy = new HoldingProxy(server.port(), request)) {
+            server.systemProperties().forEach(System::setProperty);
+            System.setProperty("aws.endpointUrlS3", proxy.url());
+            ObjectStore store = stores.open("s3://" + S3Server.BUCKET);
+            Draft draft = await(() -> store.open("a/late"));
+            CompletableFuture<Boolean> upload = start(() -> store.publish(draft, new byte[100]));
+            proxy.awaitRequest();
+
+            await(() -> store.drafts("a/")).forEach(listed -> await(() -> store.abort(listed)));
+            proxy.release();
+
+            assertThat(failureOf(() -> upload)).hasMessageContaining("aborted");
+            assertThat(await(() -> store.list("a/"))).doesNotContain("late");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "relative", "gs://bucket", "s3://", "s3://key:hunter2@bucket", "s3://bucket/a/../b"})
     void aUrlThatNamesNoStoreIsRefusedWithoutBeingShown(String url) {
@@ -122,6 +146,8 @@ class ObjectStoresTest {
         await(() -> store.delete("a/b/claim"));
         assertThat(await(() -> store.list("a/b/"))).isEmpty();
 
+        draftsCanBeAborted(store, large);
+
         List<String> names =
                 IntStream.range(0, MANY).mapToObj("%04d"::formatted).toList();
         for (int from = 0; from < MANY; from += 50) {
@@ -131,6 +157,26 @@ class ObjectStoresTest {
                     .forEach(CompletableFuture::join);
         }
         assertThat(await(() -> store.list("many/"))).isEqualTo(names);
+    }
+
+    private void draftsCanBeAborted(ObjectStore store, byte[] large) {
+        Draft aborted = await(() -> store.open("a/c/aborted"));
+        Draft published = await(() -> store.open("a/c/d/published"));
+        Draft rival = await(() -> store.open("a/c/d/published"));
+        assertThat(await(() -> store.drafts("a/"))).containsExactlyInAnyOrder(aborted, published, rival);
+        assertThat(await(() -> store.drafts("other/"))).isEmpty();
+        assertThat(await(() -> store.list("a/c/"))).isEmpty();
+
+        await(() -> store.abort(aborted));
+        await(() -> store.abort(aborted));
+        assertThat(failureOf(() -> store.publish(aborted, large))).hasMessageContaining("aborted");
+        assertThat(await(() -> store.publish(published, large))).isTrue();
+        assertThat(await(() -> store.publish(rival, new byte[1]))).isFalse();
+        await(() -> store.abort(published));
+
+        assertThat(await(() -> store.get("a/c/d/published"))).isEqualTo(large);
+        assertThat(await(() -> store.list("a/c/"))).containsExactly("d/");
+        assertThat(await(() -> store.drafts("a/"))).isEmpty();
     }
 
     private <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> call) {

@@ -87,6 +87,10 @@ final class S3Server implements AutoCloseable {
                 "true");
     }
 
+    int port() {
+        return port;
+    }
+
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();
