@@ -110,10 +110,7 @@ class WrongClocksTest {
         long inWindow = cluster.write(slow.getFirst(), shop, link(2, "login:bob"), link(3, "login:cy"))
                 .position(0);
         cluster.world.runFor(30_000);
-        assertThat(cluster.world.await(source.beginSnapshots(), 600_000).failures())
-                .singleElement()
-                .asString()
-                .contains("clocks");
+        source.snapshotAll();
         cluster.startStoppedWithoutWaiting();
         slow.forEach(node -> cluster.world.machine(node).jumpWallClock(FAR_MILLIS));
         passHours(cluster, 0);
@@ -135,7 +132,7 @@ class WrongClocksTest {
     }
 
     @Test
-    void snapshotsGoOnWhileHalfOfTheMembersAreGoneAndAfterARestartOnceTheyAreDecommissioned() {
+    void snapshotsGoOnWhileHalfOfTheMembersAreGone() {
         var fixture = new RestoreFixture(new TestCluster(NodeSettings.defaults(), 1L << 30, 6));
         TenantEntry shop = fixture.tenant("shop", 1);
         fixture.archive();
@@ -143,23 +140,12 @@ class WrongClocksTest {
             fixture.cluster.world.machine(node).kill();
             fixture.cluster.world.runFor(100_000);
         }
-        fixture.cluster.world.runFor(600_000);
-        fixture.snapshotAll();
-
         for (String node : List.of("n0", "n1", "n2")) {
             fixture.cluster.world.machine(node).kill();
             fixture.cluster.start(node);
         }
         fixture.cluster.world.runFor(20_000);
         fixture.cluster.write("n0", shop, link(1, "login:ada"));
-        assertThat(fixture.cluster
-                        .world
-                        .await(fixture.beginSnapshots(), 600_000)
-                        .failures())
-                .hasSize(1);
-
-        fixture.cluster.call("n0", _ -> fixture.cluster.administration("n0").decommission("n5"));
-        fixture.cluster.world.runFor(20_000);
 
         fixture.snapshotAll();
     }

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.archive.Archives;
+import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.snapshot.SnapshotTaker;
@@ -11,6 +12,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What the parts of this package use of their node. */
@@ -27,12 +29,16 @@ public record BackupContext(
         return directory.backups();
     }
 
-    /** A date that is too early would let it replace the snapshot that the window of restores begins with. */
-    SnapshotId newSnapshotId(long cluster, TenantEntry tenant) {
+    /**
+     * A date from wrong clocks could let it replace the snapshot that the window of restores begins with. So without a sure
+     * time it repeats the date of the last one, which tells {@link Retention} that its own is unknown.
+     */
+    SnapshotId newSnapshotId(long cluster, TenantEntry tenant, List<SavedSnapshot> earlier) {
         long now = directory
                 .sureMillis()
-                .orElseThrow(() -> new ServiceException(
-                        Failure.UNAVAILABLE, "too few of the cluster's clocks confirm the time to date it by"));
+                .orElseGet(() -> earlier.isEmpty()
+                        ? directory.lateMillis()
+                        : earlier.getLast().id().begunMillis());
         return SnapshotId.begin(cluster, tenant.lineage().id(), now, loop.random());
     }
 

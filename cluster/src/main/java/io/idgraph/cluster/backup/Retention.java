@@ -41,8 +41,15 @@ record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
     /** How many of these, oldest first, can go. The last from before the window stays, since a restore to its start needs it. */
     int expiredAmong(List<SavedSnapshot> saved) {
         int base = 0;
-        while (mayExpire && base + 1 < saved.size() && isReplaced(saved.get(base), saved.get(base + 1))) {
-            base++;
+        for (int next = 1; mayExpire && next < saved.size(); next++) {
+            // One that repeats a date was taken at an unknown time, perhaps inside the window.
+            if (saved.get(next).id().begunMillis() == saved.get(next - 1).id().begunMillis()) {
+                continue;
+            }
+            if (!isReplaced(saved.get(next - 1), saved.get(next))) {
+                break;
+            }
+            base = next;
         }
         return base;
     }

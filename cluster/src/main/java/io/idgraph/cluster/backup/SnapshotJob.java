@@ -7,7 +7,6 @@ import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Register;
 import io.idgraph.cluster.archive.Registers;
 import io.idgraph.cluster.archive.SavedSnapshot;
-import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
 import io.idgraph.control.api.TenantEntry;
@@ -58,12 +57,7 @@ record SnapshotJob(BackupContext context, List<TenantEntry> tenants, Job job) {
     }
 
     private CompletableFuture<SavedSnapshot> takeLone(TenantEntry tenant, Archive archive, long cluster) {
-        // Nothing is pruned there, so any clock will do.
-        var id = SnapshotId.begin(
-                cluster,
-                tenant.lineage().id(),
-                context.directory().lateMillis(),
-                context.loop().random());
+        var id = context.newSnapshotId(cluster, tenant, List.of());
         return context.taker()
                 .take(tenant, archive.url(), id, LogExtent.UNKNOWN, false)
                 .thenApply(SnapshotManifest::saved);

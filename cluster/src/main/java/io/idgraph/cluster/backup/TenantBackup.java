@@ -127,7 +127,9 @@ final class TenantBackup {
             if (needsRescue(listing)) {
                 return Step.RESCUE;
             }
-            if (retention.isStale(listing.saved().getLast(), home == null ? 0 : home.position())) {
+            // Without a sure time the new one would be as stale.
+            if (context.directory().sureMillis().isPresent()
+                    && retention.isStale(listing.saved().getLast(), home == null ? 0 : home.position())) {
                 return Step.RENEW;
             }
         }
@@ -161,7 +163,7 @@ final class TenantBackup {
         if (listing == null) {
             return list().thenCompose(_ -> take());
         }
-        var id = context.newSnapshotId(cluster, tenant);
+        var id = context.newSnapshotId(cluster, tenant, listing.saved());
         boolean followsAnother = !listing.saved().isEmpty();
         boolean wasNeeded = needsNewStart;
         needsNewStart = false;

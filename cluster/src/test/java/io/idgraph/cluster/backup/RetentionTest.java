@@ -18,6 +18,16 @@ class RetentionTest {
     }
 
     @Test
+    void oneWithoutASureDateReplacesNoneAndGoesWithTheOneBefore() {
+        SavedSnapshot undated = snapshot(300, 2);
+
+        assertThat(weekUpTo(320, true).expiredAmong(List.of(snapshot(300, 1), undated)))
+                .isZero();
+        assertThat(weekUpTo(320, true).expiredAmong(List.of(snapshot(300, 1), undated, snapshot(310, 3))))
+                .isEqualTo(2);
+    }
+
+    @Test
     void onlyMostClocksCanSayThatASnapshotIsFromTheFuture() {
         assertThat(weekUpTo(100, false).isStale(snapshot(300, 1), 2)).isFalse();
         assertThat(weekUpTo(100, true).isStale(snapshot(300, 1), 2)).isTrue();

@@ -137,7 +137,7 @@ public final class ClusterClock {
                     : List.of(new Problem(
                             "clock",
                             "too few of the cluster's clocks confirm its time, so events without a ts get 503,"
-                                    + " and expiry, purges, snapshots and pruning wait."
+                                    + " and expiry, purges, routine snapshots and pruning wait."
                                     + " Start or decommission the nodes that are down, or set the clocks"));
         }
         ClockVote.Span span = agreed;
