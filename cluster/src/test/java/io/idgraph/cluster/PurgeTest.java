@@ -258,6 +258,9 @@ class PurgeTest extends PurgeFixture {
 
         assertThat(ada.inArchive()).isEmpty();
         assertThat(fixture.describe(shop).archivePurgedTo()).isZero();
+        assertThat(cluster.nodeMachines())
+                .flatMap(machine -> cluster.node(machine.name()).problems())
+                .anyMatch(problem -> problem.toString().contains("abort multipart uploads"));
         fixture.store().setRefusesAborts(false);
         within(Duration.ofMinutes(2), () -> fixture.describe(shop).archivePurgedTo() == erasure);
     }

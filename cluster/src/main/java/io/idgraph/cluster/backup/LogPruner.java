@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Deletes what belongs to no single living tenant: the shards' old logs, and the snapshots of tenants that are gone. */
 final class LogPruner {
@@ -33,6 +34,7 @@ final class LogPruner {
     private final Archive archive;
     private final long cluster;
     private final SnapshotSchedule schedule;
+    private final OpenUploads uploads;
     private long nextAt = Long.MIN_VALUE;
     private long newsAt = Long.MIN_VALUE;
     private long prunedFor;
@@ -47,6 +49,7 @@ final class LogPruner {
         archive = destination.archive();
         cluster = destination.cluster();
         this.schedule = schedule;
+        uploads = new OpenUploads(archive, cluster, schedule);
     }
 
     void tick(Retention retention, LogSurvey survey) {
@@ -104,7 +107,7 @@ final class LogPruner {
 
     List<Problem> problems() {
         BackupSetting setting = context.catalog().setting();
-        return awaiting.stream()
+        Stream<Problem> ofFormer = awaiting.stream()
                 .flatMap(one -> setting.holdingPurgesOf(one.tenant().lineage()).stream())
                 .map(former -> former.sources().isEmpty()
                         ? "the former archive " + former.url() + ". Delete it"
@@ -114,7 +117,8 @@ final class LogPruner {
                 .map(where -> new Problem(
                         "purge_waiting",
                         "erased values may still be in " + where + ", and run: idgraph backup set " + setting.url()
-                                + " --abandon"))
+                                + " --abandon"));
+        return Stream.concat(ofFormer, awaiting.isEmpty() ? Stream.empty() : uploads.problems())
                 .toList();
     }
 
@@ -138,7 +142,7 @@ final class LogPruner {
                 archive, laggards.keySet(), Fence.at(context.directory().level(), this::confirmLeadership));
         var datesLeft = new LongSummaryStatistics();
         CompletableFuture<Void> pass = context.requireInForce(cluster, retention)
-                .thenCompose(_ -> new OpenUploads(archive, cluster, schedule).abortBefore(before, datesLeft))
+                .thenCompose(_ -> uploads.abortBefore(before, datesLeft))
                 .thenCompose(_ -> pruneGone(retention))
                 .thenCompose(_ -> needs.ofLaggards().readManifests())
                 .thenCompose(_ -> needs.ofOthers().readManifests())
