@@ -49,6 +49,11 @@ final class BatchSender {
         return results;
     }
 
+    /** Whether so many events, with so many bytes of JSON, go in one request. */
+    static boolean fitOneRequest(int events, long bytes) {
+        return events <= EVENTS_MAX && bytes + events <= TARGET_BYTES;
+    }
+
     static boolean isFull(int events, int bytes) {
         return events >= EVENTS_MAX || bytes >= TARGET_BYTES;
     }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 /**
  * Carries out a {@link Revert}, and says what came of it. Repair and other senders go on meanwhile, so it afterwards has
  * the {@link Welds} judged anew. Each step follows from the log and the graph, so a second run finishes an interrupted one.
+ * A run that finishes logs a {@link RevertEnd}.
  */
 public final class Reversal {
     /** A request of this many stays within its limits, however long the identifiers are. */
@@ -42,13 +43,15 @@ public final class Reversal {
     private final List<Result> results;
     private final Set<List<String>> rejudged = new LinkedHashSet<>();
     private final Set<List<String>> doubts;
-    private boolean takesHolds = true;
+    private final boolean sendersArePaused;
+    private final Set<String> needingPause = new LinkedHashSet<>();
     private boolean isComplete;
     private int restored;
     private long stillConnected;
 
-    private Reversal(Revert plan, Graph graph) {
+    private Reversal(Revert plan, Graph graph, boolean sendersArePaused) {
         this.plan = plan;
+        this.sendersArePaused = sendersArePaused;
         this.graph = graph;
         doubts = new LinkedHashSet<>(plan.doubts());
         isComplete = inRequests(plan.withdrawals(), graph::send).stream().allMatch(Result::isSaved);
@@ -57,12 +60,23 @@ public final class Reversal {
 
     /** {@link Tenant#carryOut} for a graph from elsewhere. */
     public static Reversal carryOut(Revert plan, Graph graph) {
-        var reversal = new Reversal(plan, graph);
-        plan.restorations().forEach(reversal::restore);
+        return new Reversal(plan, graph, false).finish();
+    }
+
+    /** The same for {@link Tenant#carryOutWithSendersPaused}. */
+    public static Reversal carryOutWithSendersPaused(Revert plan, Graph graph) {
+        return new Reversal(plan, graph, true).finish();
+    }
+
+    private Reversal finish() {
+        plan.restorations().forEach(this::restore);
         if (!plan.wrongPairs().isEmpty()) {
-            reversal.openWelds();
+            openWelds();
+            if (isComplete() && results.stream().allMatch(Result::isSaved)) {
+                send(List.of(plan.end(graph.position())));
+            }
         }
-        return reversal;
+        return this;
     }
 
     /** One for each of the plan's unlinks. */
@@ -90,9 +104,21 @@ public final class Reversal {
         return Collections.unmodifiableSet(doubts);
     }
 
-    /** False if an event after the unlinks was refused, or new welds kept coming. It should then be run again. */
+    /**
+     * A member of each profile that is still wrongly merged, because its pairs cannot be judged anew in one request. A link
+     * between two requests could take one of its identifiers. Pause the tenant's senders, and then plan again and call
+     * {@link Tenant#carryOutWithSendersPaused}.
+     */
+    public Set<String> needingPause() {
+        return Collections.unmodifiableSet(needingPause);
+    }
+
+    /**
+     * False if an event after the unlinks was refused, new welds kept coming, or any profile is {@link #needingPause}. It
+     * should then be run again.
+     */
     public boolean isComplete() {
-        return isComplete;
+        return isComplete && needingPause.isEmpty();
     }
 
     static <T, R> List<R> inRequests(List<T> all, Function<List<T>, List<R>> call) {
@@ -127,6 +153,7 @@ public final class Reversal {
         for (int round = 0; round < ROUNDS_MAX; round++) {
             Welds welds = Welds.find(plan, graph);
             stillConnected = welds.stillConnected();
+            needingPause.clear();
             boolean hasCut = round == 0 && cut(welds.cutByBlocks());
             hasCut = hasCut || cut(welds.found());
             boolean hasRetried =
@@ -144,39 +171,26 @@ public final class Reversal {
             return false;
         }
         String id = Revert.ID_OF_WELD + graph.position();
-        List<Welds.Weld> welds =
-                retrials.stream().flatMap(retrial -> retrial.welds().stream()).toList();
-        // The first goes alone, since a cluster at level 1 refuses each hold.
-        takesHolds = takesHolds && rejudge(eventsOf(retrials.get(0), id));
-        if (takesHolds) {
-            List<Event> request = new ArrayList<>();
-            for (Welds.Retrial retrial : retrials.subList(1, retrials.size())) {
-                List<Event> events = eventsOf(retrial, id);
-                if (request.size() + events.size() > PER_REQUEST) {
-                    send(List.copyOf(request));
-                    request.clear();
-                }
-                request.addAll(events);
+        List<Event> request = new ArrayList<>();
+        long requestBytes = 0;
+        for (Welds.Retrial retrial : retrials) {
+            List<Event> events = eventsOf(retrial, id);
+            long bytes = events.stream().mapToLong(event -> Json.write(event).length).sum();
+            if (!sendersArePaused && !BatchSender.fitOneRequest(events.size(), bytes)) {
+                needingPause.add(retrial.member());
+                continue;
             }
-            send(request);
-            welds.forEach(weld -> rejudged.add(weld.pair()));
-            return true;
+            int count = request.size() + events.size();
+            if (count > PER_REQUEST || !BatchSender.fitOneRequest(count, requestBytes + bytes)) {
+                send(List.copyOf(request));
+                request.clear();
+                requestBytes = 0;
+            }
+            request.addAll(events);
+            requestBytes += bytes;
+            retrial.welds().forEach(weld -> rejudged.add(weld.pair()));
         }
-        // A cluster at level 1 cannot judge a pair anew, so those go that its rules had held before.
-        welds.forEach(weld -> doubts.add(weld.pair()));
-        return !send(welds.stream()
-                        .filter(Welds.Weld::wasHeld)
-                        .map(weld -> new Event("unlink", id, null, weld.pair()))
-                        .toList())
-                .isEmpty();
-    }
-
-    /** Returns false if the cluster knows no holds. The retries then link nothing. */
-    private boolean rejudge(List<Event> events) {
-        List<Result> answers = graph.send(events);
-        boolean isKnown = !"unknown_op".equals(answers.get(0).reason());
-        isComplete &= !isKnown || answers.stream().allMatch(Result::isSaved);
-        return isKnown;
+        return !send(request).isEmpty();
     }
 
     private List<Result> send(List<Event> events) {

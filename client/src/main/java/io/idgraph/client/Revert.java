@@ -80,6 +80,7 @@ public final class Revert {
     private long last;
     private long readThrough;
     private long entries;
+    private boolean hasEarlierEnds;
 
     private Revert(LogRange range, PairNames names) {
         this.range = range;
@@ -187,6 +188,22 @@ public final class Revert {
         return retracted != null && entry.position() <= retracted.position();
     }
 
+    Event end(long tenantsPosition) {
+        return RevertEnd.of(first, last, range.keyId(), tenantsPosition);
+    }
+
+    /** Whether any revert has finished since the range began. */
+    boolean hasEarlierEnds() {
+        return hasEarlierEnds;
+    }
+
+    /** A pair that linked after the range owes that to a confirmation anywhere in it. */
+    boolean isCovered(Wrong pair, RevertEnd end) {
+        return pair.position() <= last
+                ? end.covers(pair.since(), pair.position(), range.keyId())
+                : end.covers(first, last, range.keyId());
+    }
+
     boolean reverts(LogEntry entry) {
         return first <= entry.position() && entry.position() <= last && isOfKey(entry);
     }
@@ -226,6 +243,10 @@ public final class Revert {
             first = first == 0 ? entry.position() : first;
             last = entry.position();
         } else if (first == 0) {
+            return;
+        }
+        if (RevertEnd.in(entry).isPresent()) {
+            hasEarlierEnds = true;
             return;
         }
         boolean isOfKey = isOfKey(entry);

@@ -274,14 +274,29 @@ public final class Tenant {
                 shown.path("hashed_emails").asBoolean());
     }
 
-    /** As {@link #carryOut}, with a result for each of the plan's unlinks. */
+    /**
+     * As {@link #carryOut}, with a result for each of the plan's unlinks.
+     *
+     * @throws IllegalStateException if it has done all but the profiles that are {@link Reversal#needingPause}
+     */
     public List<Result> revert(Revert plan) {
-        return carryOut(plan).results();
+        Reversal done = carryOut(plan);
+        if (!done.needingPause().isEmpty()) {
+            throw new IllegalStateException(done.needingPause().size()
+                    + " profiles are still merged, since each has too many pairs to judge anew in one request."
+                    + " Pause the tenant's senders, and call carryOutWithSendersPaused");
+        }
+        return done.results();
     }
 
     /** Sends the plan's events, and has the pairs judged anew that linked only inside a wrong merge. It is safe to repeat. */
     public Reversal carryOut(Revert plan) {
         return Reversal.carryOut(plan, new RevertedTenant(this));
+    }
+
+    /** The same, and also for the profiles that are {@link Reversal#needingPause}. Nobody may send links until it returns. */
+    public Reversal carryOutWithSendersPaused(Revert plan) {
+        return Reversal.carryOutWithSendersPaused(plan, new RevertedTenant(this));
     }
 
     /** Streams every profile at one position, from which {@link #changes} can carry on. Close it after use. */

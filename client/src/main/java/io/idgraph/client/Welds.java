@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the welds that a revert's unlinks have left. The rules do not judge a pair whose ends share a profile. A weld is
@@ -24,11 +25,10 @@ final class Welds {
     private static final int SUSPECTS_KEPT_MAX = 10_000;
     private static final List<String> DEFERRED = List.of("deferred");
 
-    /** It {@code wasHeld} only if all its profile's links are known, so that it surely is one. */
-    record Weld(List<String> pair, long position, boolean isWithin, boolean wasHeld, List<String> was) {}
+    record Weld(List<String> pair, long position, boolean isWithin, List<String> was) {}
 
     /** One profile's welds, and the pairs to try once those are held, in the order in which they came. */
-    record Retrial(List<Weld> welds, List<List<String>> tries) {}
+    record Retrial(String member, List<Weld> welds, List<List<String>> tries) {}
 
     private record Held(List<String> pair, long position) {}
 
@@ -44,7 +44,13 @@ final class Welds {
 
         final FormerLinks formerLinks = new FormerLinks();
         final List<Weld> welds = new ArrayList<>();
+        /** Pairs that a block had cut while the finished runs looked, and that are back. */
+        final Set<List<String>> missed = new HashSet<>();
+
+        FinishedRuns.@Nullable Ends finished;
         long firstWrong = Long.MAX_VALUE;
+        /** Of the wrong pairs that no run has finished with. */
+        long firstUnfinished = Long.MAX_VALUE;
         /** From then on a wrong pair has made an introduction final. */
         long finalFrom = Long.MAX_VALUE;
 
@@ -61,6 +67,7 @@ final class Welds {
 
     private final Revert plan;
     private final Reversal.Graph graph;
+    private final FinishedRuns finishedRuns;
     private final PairNames names;
     private final Map<String, Touched> byId = new HashMap<>();
     private final Map<String, Touched> byMember = new HashMap<>();
@@ -72,6 +79,7 @@ final class Welds {
         this.plan = plan;
         this.graph = graph;
         names = plan.names();
+        finishedRuns = new FinishedRuns(plan, plan.hasEarlierEnds() ? log() : Stream.empty());
     }
 
     static Welds find(Revert plan, Reversal.Graph graph) {
@@ -114,6 +122,7 @@ final class Welds {
                 .map(rival -> asTheyCame.compare(new Held(weld.pair(), weld.position()), rival) < 0)
                 .orElse(true);
         return new Retrial(
+                profile.member,
                 profile.welds.stream()
                         .map(weld -> haveLoginAndEmail(weld.pair()) && isBeforeRivals.test(weld) ? asFirst(weld) : weld)
                         .toList(),
@@ -124,17 +133,13 @@ final class Welds {
     private static Weld asFirst(Weld weld) {
         List<String> was =
                 Stream.concat(weld.was().stream(), Stream.of("first")).toList();
-        return new Weld(weld.pair(), weld.position(), weld.isWithin(), weld.wasHeld(), was);
+        return new Weld(weld.pair(), weld.position(), weld.isWithin(), was);
     }
 
-    /** The pairs that only the wrong merge may have held. At level 1 there is no hold, so a retry would link them inside it. */
+    /** The pairs that only the wrong merge may have held. */
     private static Stream<Held> rivalsIn(Touched profile) {
-        boolean takesHolds =
-                !profile.introductions.isEmpty() || profile.welds.stream().anyMatch(Weld::isWithin);
         return profile.heldSince.entrySet().stream()
-                .filter(held -> takesHolds
-                        && !profile.links.contains(held.getKey())
-                        && !profile.linkedSince.containsKey(held.getKey()))
+                .filter(held -> !profile.links.contains(held.getKey()) && !profile.linkedSince.containsKey(held.getKey()))
                 .map(Map.Entry::getValue);
     }
 
@@ -147,13 +152,14 @@ final class Welds {
                         .distinct()
                         .toList(),
                 (end, id) -> {
-                    if (byId.containsKey(id)) {
+                    Touched profile = byId.get(id);
+                    if (profile != null && profile.firstUnfinished != Long.MAX_VALUE) {
                         touched.add(end);
                     }
                 });
         return cutByBlocks.values().stream()
                 .filter(cut -> cut.pair().stream().anyMatch(touched::contains))
-                .map(cut -> new Retrial(List.of(cut), List.of(cut.pair())))
+                .map(cut -> new Retrial(cut.pair().get(0), List.of(cut), List.of(cut.pair())))
                 .toList();
     }
 
@@ -186,6 +192,12 @@ final class Welds {
             profilesOf(wrong.pair()).forEach(profile -> {
                 profile.wrongEnds++;
                 profile.firstWrong = Math.min(profile.firstWrong, wrong.since());
+                FinishedRuns.Ends ends = finishedRuns.with(wrong).orElse(null);
+                if (ends != null) {
+                    profile.finished = profile.finished == null ? ends : profile.finished.and(ends);
+                    return;
+                }
+                profile.firstUnfinished = Math.min(profile.firstUnfinished, wrong.since());
                 if (wrong.was().contains("introduced") && isStillConnected(wrong)) {
                     profile.finalFrom = Math.min(profile.finalFrom, wrong.since());
                 }
@@ -233,7 +245,7 @@ final class Welds {
     private void noteIfBlocked(LogEntry entry, List<String> pair) {
         List<String> name = names.of(pair);
         if (neededOthers(entry, pair) && plan.hasBlockedEnd(name) && !plan.wasLinkedBefore(name)) {
-            cutByBlocks.put(name, new Weld(pair, entry.position(), true, false, DEFERRED));
+            cutByBlocks.put(name, new Weld(pair, entry.position(), true, DEFERRED));
         }
     }
 
@@ -321,6 +333,11 @@ final class Welds {
         if (entry.introductions().contains(pair)) {
             profile.introductions.add(name);
         }
+        if (profile.finished != null
+                && entry.wereCut().contains(pair)
+                && profile.finished.missed(linkedUntil, entry.position())) {
+            profile.missed.add(name);
+        }
         if (before != null && entry.wereCut().contains(pair)) {
             // An unblock brings a pair back unjudged, so a weld stays one.
             long position = isWithin && !before.isWithin() ? entry.position() : before.position();
@@ -330,14 +347,12 @@ final class Welds {
                             pair,
                             position,
                             isWithin || before.isWithin(),
-                            before.wasHeld(),
                             isWithin ? was : before.was()));
         } else if (!plan.wasLinkedBefore(name)
                 && !plan.undoes(entry, pair)
                 && (before != null || linkedUntil < plan.firstPosition())) {
-            boolean wasHeld = entry.wereHeld().contains(pair) && !profile.isTruncated;
             profile.linkedSince.remove(name);
-            profile.linkedSince.put(name, new Weld(pair, entry.position(), isWithin, wasHeld, was));
+            profile.linkedSince.put(name, new Weld(pair, entry.position(), isWithin, was));
         }
     }
 
@@ -372,8 +387,9 @@ final class Welds {
                 boolean neededOthers = link.isWithin()
                         || with.joins(name)
                         || (profile.introductions.contains(name) && !joinsLoginAndEmail(profile, name, without));
+                long wrongFrom = profile.missed.contains(name) ? profile.firstWrong : profile.firstUnfinished;
                 if (neededOthers
-                        && link.position() >= profile.firstWrong
+                        && link.position() >= wrongFrom
                         && !without.joinsWith(name, profile.formerLinks.standingAt(link.position()))) {
                     profile.welds.add(link);
                 } else if (link.isWithin() && link.position() >= profile.finalFrom) {

@@ -55,6 +55,44 @@ class RevertPropertyTest {
         assertThat(exact).isGreaterThan(SEEDS / 2);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "FIRST"})
+    void aSecondRunChangesNothingWhateverWasCutSince(WeakJoins joins) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            random = new SplittableRandom(seed);
+            try (var opened = new RevertedGraph(Edition.CURRENT, joins)) {
+                graph = opened;
+                checkSecondRun(seed);
+            }
+        }
+    }
+
+    private void checkSecondRun(int seed) {
+        makePast();
+        long from = graph.position() + 1;
+        for (int left = random.nextInt(3, 14); left > 0; left--) {
+            linkAny(random.nextInt(4) == 0 ? BAD : GOOD);
+        }
+        LogRange range = LogRange.ofPositions(from, graph.position()).sentWith(new Origin(BAD, 0).keyId());
+        graph.revert(range);
+        for (int left = random.nextInt(1, 5); left > 0; left--) {
+            switch (random.nextInt(6)) {
+                case 0 -> graph.decide(GOOD, Op.BLOCK, any(1));
+                case 1 -> graph.decide(GOOD, Op.UNBLOCK, any(1));
+                case 2 -> graph.decide(GOOD, Op.UNLINK, any(2));
+                case 3 -> graph.eraseAlone(any(1)[0]);
+                case 4 -> graph.expire(any(1)[0]);
+                default -> linkAny(GOOD);
+            }
+        }
+        Set<Set<String>> links = graph.linksOf(ALL);
+
+        Reversal second = graph.revert(range);
+
+        assertThat(second.rejudgedPairs()).as(() -> story(seed, List.of(range))).isZero();
+        assertThat(graph.linksOf(ALL)).as(() -> story(seed, List.of(range))).isEqualTo(links);
+    }
+
     /** Returns whether the range had no part, which a revert leaves in force. */
     private boolean checkStory(int seed) {
         makePast();

@@ -203,20 +203,62 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "the log does not say what a block has cut", withExceptions = AssertionError.class)
     void norAfterABlock() {
         checkSecondRunAfter(Op.BLOCK, ADA);
     }
 
+    @Test
+    void norAfterTheBlockOfAnEndOfThePairThatLinkedWithin() {
+        long from = revertBesideACycle();
+        graph.decide(GOOD, Op.BLOCK, "card:1");
+
+        assertThat(revertFrom(from).rejudgedPairs()).isZero();
+    }
+
+    @Test
+    void norAfterAnErasure() {
+        long from = revertBesideACycle();
+        graph.eraseAlone(ADA);
+
+        checkSecondRun(from);
+    }
+
+    @Test
+    void norAfterAnExpiry() {
+        long from = revertBesideACycle();
+        graph.expire(ADA);
+
+        checkSecondRun(from);
+    }
+
+    @Test
+    void norWithAWiderRangeThatAddsOnlyOtherPeople() {
+        long from = graph.link(BAD, BOB, "cookie:c2");
+        revertBesideACycle();
+        graph.decide(GOOD, Op.BLOCK, ADA);
+
+        checkSecondRun(from);
+        assertThat(graph.together(BOB, "cookie:c2")).isFalse();
+    }
+
     private void checkSecondRunAfter(Op op, String... named) {
+        long from = revertBesideACycle();
+        graph.decide(GOOD, op, named);
+
+        checkSecondRun(from);
+    }
+
+    private long revertBesideACycle() {
         long from = graph.link(BAD, HERS, "cookie:wrong");
         graph.link(GOOD, ADA, HERS);
         graph.link(GOOD, HERS, BROWSER);
         graph.link(GOOD, ADA, "card:1");
         graph.link(GOOD, "card:1", BROWSER);
         revertFrom(from);
-        graph.decide(GOOD, op, named);
+        return from;
+    }
 
+    private void checkSecondRun(long from) {
         assertThat(revertFrom(from).rejudgedPairs()).isZero();
         assertThat(graph.together(HERS, "card:1")).isTrue();
     }

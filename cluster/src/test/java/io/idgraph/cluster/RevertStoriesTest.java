@@ -7,14 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.client.LogRange;
 import io.idgraph.client.Reversal;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Edition;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevertStoriesTest extends RevertStory {
     @ParameterizedTest
@@ -91,28 +93,114 @@ class RevertStoriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "so many holds and retries need two requests", withExceptions = AssertionError.class)
     void noLinkTakesWhatIsBeingJudgedAmongThousandsOfWelds() {
-        checkLinksBetweenRequests(71);
+        checkThatItWaitsForAPause(71, "");
+    }
+
+    @Test
+    void norAmongHundredsWithLongIdentifiers() {
+        checkThatItWaitsForAPause(25, "~".repeat(480));
+    }
+
+    private void checkThatItWaitsForAPause(int browsersOfEach, String padding) {
+        graph.link(GOOD, "login:cy", "email:cy@gmail.com", BROWSER);
+        graph.link(GOOD, EVE, BROWSER);
+        long from = graph.confirm(BAD, "login:cy", EVE);
+        graph.link(GOOD, EVE, BROWSER);
+        weldBesideARival(browsersOfEach, padding);
+
+        Reversal stopped = revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+        assertThat(graph.together("login:cy", EVE)).as("another profile's weld").isFalse();
+        assertThat(stopped.isComplete()).isFalse();
+        assertThat(stopped.needingPause()).singleElement().isIn(ADA, HERS);
+
+        graph.betweenRequestsOfRevert = () -> {};
+        Reversal finished = Reversal.carryOutWithSendersPaused(graph.plan(rangeFrom(from)), graph);
+
+        assertThat(finished.isComplete()).isTrue();
+        assertThat(finished.rejudgedPairs()).isGreaterThan(browsersOfEach * browsersOfEach);
+        assertThat(graph.together(ADA, HERS)).isTrue();
     }
 
     private void checkLinksBetweenRequests(int browsersOfEach) {
+        assertThat(revertFrom(weldBesideARival(browsersOfEach, "")).isComplete()).isTrue();
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    private long weldBesideARival(int browsersOfEach, String padding) {
         for (int i = 0; i < browsersOfEach; i++) {
-            graph.link(GOOD, ADA, "cookie:a" + i);
-            graph.link(GOOD, HERS, "cookie:b" + i);
+            graph.link(GOOD, ADA, "cookie:a" + i + padding);
+            graph.link(GOOD, HERS, "cookie:b" + i + padding);
         }
         graph.link(GOOD, ADA, "card:1");
         long from = graph.link(BAD, ADA, HERS);
         for (int i = 0; i < browsersOfEach * browsersOfEach; i++) {
-            graph.link(GOOD, "cookie:a" + i / browsersOfEach, "cookie:b" + i % browsersOfEach);
+            graph.link(GOOD, "cookie:a" + i / browsersOfEach + padding, "cookie:b" + i % browsersOfEach + padding);
         }
         graph.confirm(GOOD, "card:1", HERS);
         graph.betweenEventsOfRevert = () -> {};
         graph.betweenRequestsOfRevert = () -> graph.link(GOOD, BOB, HERS);
+        return from;
+    }
+
+    @Test
+    void theEndOfAnotherRangesRevertFinishesNoInterruptedOne() {
+        checkInterruptedRunBeside(from -> {
+            long other = graph.link(BAD, BOB, "cookie:c2");
+            graph.revert(LogRange.ofPositions(other, other));
+        });
+    }
+
+    @Test
+    void norDoesThatOfAnotherKeys() {
+        checkInterruptedRunBeside(from -> {
+            graph.link(BAD + 1, BOB, "cookie:c2");
+            graph.revert(rangeFrom(from).sentWith(new Origin(BAD + 1, 0).keyId()));
+        });
+    }
+
+    private void checkInterruptedRunBeside(LongConsumer otherRevert) {
+        eveIsAdasGuest();
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, EVE, BROWSER);
+        graph.sendOnlyTheUnlinks(rangeFrom(from));
+        otherRevert.accept(from);
 
         revertFrom(from);
 
-        assertThat(graph.together(ADA, HERS)).isTrue();
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void aWiderRangeFindsTheWeldsOfWhatItNewlyRetracts() {
+        eveIsAdasGuest();
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, EVE, BROWSER);
+        revertFrom(graph.link(BAD, ADA, "cookie:stranger"));
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void aRunAfterAnUnblockFindsTheWeldThatWasAwayDuringTheFirst() {
+        use(Edition.FOURTH);
+        graph.link(GOOD, ADA, HERS, BROWSER);
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, EVE, BROWSER);
+        graph.decide(GOOD, Op.BLOCK, EVE);
+        revertFrom(from);
+        revertFrom(from);
+        graph.decide(GOOD, Op.UNBLOCK, EVE);
+        assertThat(graph.together(ADA, EVE)).isTrue();
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
     }
 
     @Test
@@ -278,15 +366,15 @@ class RevertStoriesTest extends RevertStory {
 
     @Test
     void halvesKeepWhatTheWholeKeeps() {
-        checkHalves();
+        checkHalves(graph::revert);
     }
 
-    private void checkHalves() {
+    private void checkHalves(Consumer<LogRange> revertNewerHalf) {
         adaIsIntroduced();
         long first = graph.link(BAD, EVE, BROWSER);
         long last = graph.link(BAD, ADA, HERS, BROWSER);
 
-        graph.revert(LogRange.ofPositions(last, last));
+        revertNewerHalf.accept(LogRange.ofPositions(last, last));
         assertThat(graph.together(ADA, HERS)).isFalse();
         graph.revert(LogRange.ofPositions(first, last - 1));
 
@@ -366,7 +454,7 @@ class RevertStoriesTest extends RevertStory {
     @Test
     void halvesOfTheFourthEditionDoToo() {
         use(Edition.FOURTH);
-        checkHalves();
+        checkHalves(graph::sendOnlyTheUnlinks);
     }
 
     @Test
@@ -378,7 +466,7 @@ class RevertStoriesTest extends RevertStory {
 
         assertThat(graph.plan(LogRange.ofPositions(graph.keptFrom, last)).doubts())
                 .containsExactly(List.of(HERS, BROWSER));
-        graph.revert(LogRange.ofPositions(last, last));
+        graph.sendOnlyTheUnlinks(LogRange.ofPositions(last, last));
         assertThat(graph.revert(LogRange.ofPositions(graph.keptFrom, last - 1)).doubts())
                 .containsExactly(List.of(HERS, BROWSER));
     }

@@ -25,6 +25,10 @@ abstract class RevertStory {
     }
 
     Reversal revertFrom(long position) {
-        return graph.revert(LogRange.ofPositions(position, graph.position()).sentWith(new Origin(BAD, 0).keyId()));
+        return graph.revert(rangeFrom(position));
+    }
+
+    LogRange rangeFrom(long position) {
+        return LogRange.ofPositions(position, graph.position()).sentWith(new Origin(BAD, 0).keyId());
     }
 }

@@ -136,10 +136,20 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
         return Revert.plan(range, this, keptFrom, position(), true);
     }
 
+    /** No cluster serves by the fourth edition, though a log may begin with its entries. */
     Reversal revert(LogRange range) {
+        if (home.edition() == Edition.FOURTH) {
+            upgrade();
+        }
         Reversal done = Reversal.carryOut(plan(range), this);
         repair();
         return done;
+    }
+
+    /** As release 0.5.0 did. */
+    void sendOnlyTheUnlinks(LogRange range) {
+        send(plan(range).unlinks());
+        repair();
     }
 
     void repair() {
@@ -219,9 +229,6 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
 
     private Result sendOne(io.idgraph.client.Event sent) {
         Op op = Op.valueOf(sent.op().toUpperCase(Locale.ROOT));
-        if (op == Op.HOLD && home.edition() == Edition.FOURTH) {
-            return Result.refused("unknown_op", null);
-        }
         long ts = Objects.requireNonNullElse(sent.ts(), ++now);
         var event = new Event(op, sent.id(), ts, identifiers(sent.identifiers().toArray(String[]::new)));
         Decided decided = apply(EventBatch.of(List.of(event), new Origin(Origin.CLUSTER_ADMIN, now)));

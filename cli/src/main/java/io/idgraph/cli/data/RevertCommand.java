@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "revert", description = "Retract the pairs that a range of the log newly held or linked.")
 public final class RevertCommand extends TenantScoped {
-    private static final int BLOCKS_NAMED_MAX = 20;
+    private static final int NAMED_MAX = 20;
 
     @Option(
             names = "--from",
@@ -39,6 +39,11 @@ public final class RevertCommand extends TenantScoped {
 
     @Option(names = "--dry-run", description = "Print the unlinks as JSON Lines, and send none.")
     private boolean dryRun;
+
+    @Option(
+            names = "--senders-paused",
+            description = "Nobody sends links to the tenant until this ends. Needed only if the command asks for it.")
+    private boolean sendersArePaused;
 
     @Override
     public Integer call() throws IOException {
@@ -63,7 +68,10 @@ public final class RevertCommand extends TenantScoped {
                             + some(revert.blocked()));
         }
         String pairs = revert.heldPairs() + " held and " + revert.linkedPairs() + " linked pairs";
-        return dryRun ? print(revert, pairs) : report(tenant.carryOut(revert), pairs);
+        if (dryRun) {
+            return print(revert, pairs);
+        }
+        return report(sendersArePaused ? tenant.carryOutWithSendersPaused(revert) : tenant.carryOut(revert), pairs);
     }
 
     private int print(Revert revert, String pairs) {
@@ -96,6 +104,13 @@ public final class RevertCommand extends TenantScoped {
             return Exit.FAILED;
         }
         terminal.say("Retracted " + pairs + (earlier > 0 ? ", " + earlier + " of them in an earlier run." : "."));
+        if (!done.needingPause().isEmpty()) {
+            terminal.remark("The profiles of these identifiers are still merged: " + some(done.needingPause()));
+            terminal.remark("Each has too many pairs to judge anew in one request, and a link between two requests could"
+                    + " take one of its identifiers. Pause the tenant's senders, and run this command again with"
+                    + " --senders-paused.");
+            return Exit.FAILED;
+        }
         if (!done.isComplete()) {
             terminal.remark("Some wrong merges may remain. See idgraph refusals, and run this command again.");
             return Exit.FAILED;
@@ -108,9 +123,9 @@ public final class RevertCommand extends TenantScoped {
                 "Check this pair, which may not end as it was before the range: " + String.join(" ", pair)));
     }
 
-    private static String some(Collection<String> blocked) {
-        return String.join(" ", blocked.stream().limit(BLOCKS_NAMED_MAX).toList())
-                + (blocked.size() > BLOCKS_NAMED_MAX ? " and more" : "");
+    private static String some(Collection<String> identifiers) {
+        return String.join(" ", identifiers.stream().limit(NAMED_MAX).toList())
+                + (identifiers.size() > NAMED_MAX ? " and more" : "");
     }
 
     private LogRange range() {
