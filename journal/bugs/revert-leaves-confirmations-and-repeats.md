@@ -17,3 +17,4 @@
 - **Tests:** `aSecondRunAfterAnUnlinkJudgesNothingAnew` and the next fail without it. `aWeldThatSomebodyHasUnlinkedExcusesNoOther` guards the other side.
 
 **Settled later.** The sixth edition [takes the confirmations back](revert-keeps-the-ranges-confirmations.md).
+A finished revert now [logs its end](revert-runs-twice.md) after all.
