@@ -33,10 +33,11 @@ final class FinishedRuns {
             if (entry.op().equals("unlink") && Revert.hasSent(entry)) {
                 byName.remove(names.of(entry.identifiers()));
             }
-            RevertEnd.in(entry).ifPresent(end -> plan.wrongPairs().stream()
-                    .filter(wrong -> plan.isCovered(wrong, end))
-                    .forEach(wrong ->
-                            byName.merge(names.of(wrong.pair()), new Ends(end.position(), end.position()), Ends::and)));
+            RevertEnd.in(entry)
+                    .ifPresent(end -> plan.wrongPairs().stream()
+                            .filter(wrong -> plan.isCovered(wrong, end))
+                            .forEach(wrong -> byName.merge(
+                                    names.of(wrong.pair()), new Ends(end.position(), end.position()), Ends::and)));
         });
     }
 

@@ -105,7 +105,7 @@ public final class Reversal {
     }
 
     /**
-     * A member of each profile that is still wrongly merged, because its pairs cannot be judged anew in one request. A link
+     * A member of each profile that may still be wrongly merged, because its pairs cannot be judged anew in one request. A link
      * between two requests could take one of its identifiers. Pause the tenant's senders, and then plan again and call
      * {@link Tenant#carryOutWithSendersPaused}.
      */
@@ -175,7 +175,8 @@ public final class Reversal {
         long requestBytes = 0;
         for (Welds.Retrial retrial : retrials) {
             List<Event> events = eventsOf(retrial, id);
-            long bytes = events.stream().mapToLong(event -> Json.write(event).length).sum();
+            long bytes =
+                    events.stream().mapToLong(event -> Json.write(event).length).sum();
             if (!sendersArePaused && !BatchSender.fitOneRequest(events.size(), bytes)) {
                 needingPause.add(retrial.member());
                 continue;

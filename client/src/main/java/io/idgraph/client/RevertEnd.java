@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param first with {@code last}, the positions that the revert's range had
  */
-record RevertEnd(long position, long first, long last, @Nullable String keyId) {
+record RevertEnd(
+        long position, long first, long last, @Nullable String keyId) {
     private static final List<String> PAIR = List.of("idgraph:revert", "idgraph:finished");
     private static final Pattern ID = Pattern.compile("reverted-([0-9]{1,18})-to-([0-9]{1,18})(?:-by-(.+))?-at-[0-9]+");
 

@@ -283,7 +283,7 @@ public final class Tenant {
         Reversal done = carryOut(plan);
         if (!done.needingPause().isEmpty()) {
             throw new IllegalStateException(done.needingPause().size()
-                    + " profiles are still merged, since each has too many pairs to judge anew in one request."
+                    + " profiles may still be wrongly merged, since each has too many pairs to judge anew in one request."
                     + " Pause the tenant's senders, and call carryOutWithSendersPaused");
         }
         return done.results();

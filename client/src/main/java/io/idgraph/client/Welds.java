@@ -139,7 +139,8 @@ final class Welds {
     /** The pairs that only the wrong merge may have held. */
     private static Stream<Held> rivalsIn(Touched profile) {
         return profile.heldSince.entrySet().stream()
-                .filter(held -> !profile.links.contains(held.getKey()) && !profile.linkedSince.containsKey(held.getKey()))
+                .filter(held ->
+                        !profile.links.contains(held.getKey()) && !profile.linkedSince.containsKey(held.getKey()))
                 .map(Map.Entry::getValue);
     }
 
@@ -342,12 +343,7 @@ final class Welds {
             // An unblock brings a pair back unjudged, so a weld stays one.
             long position = isWithin && !before.isWithin() ? entry.position() : before.position();
             profile.linkedSince.put(
-                    name,
-                    new Weld(
-                            pair,
-                            position,
-                            isWithin || before.isWithin(),
-                            isWithin ? was : before.was()));
+                    name, new Weld(pair, position, isWithin || before.isWithin(), isWithin ? was : before.was()));
         } else if (!plan.wasLinkedBefore(name)
                 && !plan.undoes(entry, pair)
                 && (before != null || linkedUntil < plan.firstPosition())) {

@@ -125,7 +125,8 @@ class RevertStoriesTest extends RevertStory {
     }
 
     private void checkLinksBetweenRequests(int browsersOfEach) {
-        assertThat(revertFrom(weldBesideARival(browsersOfEach, "")).isComplete()).isTrue();
+        assertThat(revertFrom(weldBesideARival(browsersOfEach, "")).isComplete())
+                .isTrue();
 
         assertThat(graph.together(ADA, HERS)).isTrue();
     }

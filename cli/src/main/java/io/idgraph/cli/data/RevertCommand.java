@@ -105,10 +105,12 @@ public final class RevertCommand extends TenantScoped {
         }
         terminal.say("Retracted " + pairs + (earlier > 0 ? ", " + earlier + " of them in an earlier run." : "."));
         if (!done.needingPause().isEmpty()) {
-            terminal.remark("The profiles of these identifiers are still merged: " + some(done.needingPause()));
-            terminal.remark("Each has too many pairs to judge anew in one request, and a link between two requests could"
-                    + " take one of its identifiers. Pause the tenant's senders, and run this command again with"
-                    + " --senders-paused.");
+            terminal.remark(
+                    "The profiles of these identifiers may still be wrongly merged: " + some(done.needingPause()));
+            terminal.remark(
+                    "Each has too many pairs to judge anew in one request, and a link between two requests could"
+                            + " take one of its identifiers. Pause the tenant's senders, and run this command again with"
+                            + " --senders-paused.");
             return Exit.FAILED;
         }
         if (!done.isComplete()) {

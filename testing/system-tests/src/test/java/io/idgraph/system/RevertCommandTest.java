@@ -1,11 +1,13 @@
 package io.idgraph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.idgraph.client.Event;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Keys;
 import io.idgraph.client.LogEntry;
+import io.idgraph.client.LogRange;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import java.time.Instant;
@@ -67,6 +69,33 @@ class RevertCommandTest {
         send(sender.tenant(name), wrong);
         assertThat(profiles(tenant)).isEqualTo(expected);
         assertThat(tenant.info().held()).isZero();
+    }
+
+    @Test
+    void aProfileWithTooManyWeldsWaitsUntilSendersArePaused() {
+        Tenant tenant = SharedCluster.newTenant("welded", Map.of());
+        IntFunction<String> browser = i -> "cookie:" + i + "~".repeat(480);
+        int ofEach = 25;
+        tenant.send(IntStream.range(0, 2 * ofEach)
+                .mapToObj(i -> Event.link(SEEN, i < ofEach ? "login:ada" : "email:ada@shop.org", browser.apply(i)))
+                .toList());
+        long wrong = tenant.send(List.of(Event.link(SEEN, "login:ada", "email:ada@shop.org")))
+                .getFirst()
+                .position();
+        tenant.send(IntStream.range(0, ofEach * ofEach)
+                .mapToObj(i -> Event.link(SEEN, browser.apply(i / ofEach), browser.apply(ofEach + i % ofEach)))
+                .toList());
+        String revert = "revert -t welded --from " + wrong + " --to " + wrong;
+
+        Run stopped = run(revert);
+
+        assertThat(stopped.exitCode()).isOne();
+        assertThat(stopped.err()).contains("login:ada", "--senders-paused");
+        assertThatIllegalStateException()
+                .isThrownBy(() -> tenant.revert(tenant.planRevert(LogRange.ofPositions(wrong, wrong))));
+        assertThat(profiles(tenant)).hasSize(1);
+        run(revert + " --senders-paused").succeeded();
+        assertThat(profiles(tenant)).hasSize(2);
     }
 
     /** The first call finds the tenants unknown. The later ones are packed for their shards at once. */
