@@ -298,7 +298,7 @@ class LaterRemovalsTest {
     /** The only page of removals has the newer form, and no finished sweep. */
     @Test
     void whatExpiredBeforeAnUpgradeStaysAwayWithoutItsLog() {
-        TenantEntry shop = shopWithOldCookies(1, PEOPLE);
+        shopWithOldCookies(1, PEOPLE);
         cluster.world.runFor(ARCHIVING_MILLIS);
         List<String> older = fixture.store().names();
         fixture.store().setUnreachable(true);
