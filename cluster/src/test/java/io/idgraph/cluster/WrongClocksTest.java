@@ -85,8 +85,9 @@ class WrongClocksTest {
     }
 
     /** Five of eleven can lead the control group and a shard, and nothing tells them that their time is wrong. */
-    @Test
-    void slowClocksThatHearOnlyEachOtherCostNoPositionOfTheWindow() {
+    @ParameterizedTest
+    @CsvSource({"0, 26", "12, 162"})
+    void slowClocksThatHearOnlyEachOtherCostNoPositionOfTheWindow(int hoursSinceSnapshot, int hoursAfter) {
         var cluster = new TestCluster(NodeSettings.defaults(), 1L << 30, 11);
         var source = new RestoreFixture(cluster);
         cluster.world.runFor(30_000);
@@ -102,6 +103,7 @@ class WrongClocksTest {
         passHours(cluster, 3);
         source.snapshotAll();
         passHours(cluster, 6 * 24);
+        passHours(cluster, hoursSinceSnapshot);
 
         cluster.nodeMachines().forEach(Machine::kill);
         slow.forEach(node -> cluster.world.machine(node).jumpWallClock(-FAR_MILLIS));
@@ -115,7 +117,7 @@ class WrongClocksTest {
         slow.forEach(node -> cluster.world.machine(node).jumpWallClock(FAR_MILLIS));
         passHours(cluster, 0);
 
-        passHours(cluster, 26);
+        passHours(cluster, hoursAfter);
 
         RestoreFixture target = source.elsewhere();
         assertThat(target.export(target.restore(RestoreFixture.one("shop", null, 0))))
