@@ -370,6 +370,30 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
+    @ExpectedToFail(value = "a doubt does not say what it rests on", withExceptions = AssertionError.class)
+    void herEmailDoesNotGoToALaterClaimThatAWrongOneLetPass() {
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, BOB, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a repeat does not show that a pair is right", withExceptions = AssertionError.class)
+    void norToAnotherHolderOfHerCardWhenHerRightPairIsRetracted() {
+        graph.link(GOOD, BOB, "card:1");
+        long from = graph.link(BAD, ADA, HERS);
+        graph.link(GOOD, ADA, HERS, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
     void oneEventsPairsAreRetriedStrongestFirst() {
         graph.link(GOOD, BOB, "card:1");
         long from = graph.link(BAD, BOB, HERS);
