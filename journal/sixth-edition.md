@@ -61,9 +61,10 @@ fewest, so a tenant under the fifth only sends its first confirmations through t
 **Another contact.** A login counts the emails and phones that it was ever paired with, but not which. The first patch held
 any phone that came by her email or card once she had named one. That held two right links: a card with the very phone
 that had just been held as `shared`, and her first email and phone after a block of her login. An email can be told by the
-login's match. For a phone that something else brings, the rule now holds only if she has named more phones than that
-profile has. So a card that already has a recipient's phone can still bring it to a login whose only phone is held, as it
-can to a login without one. Telling these apart needs the phone's identity in the login's record and in repair's reads.
+login's match, but a phone has none. The second patch held such a phone only if she had named more phones than its profile
+has, which let a card bring a recipient's phone while her own was another login's. Now one phone that she has named is
+taken for the one that comes only if some login has named that one. So a recipient's phone still passes if it has no login,
+another login has named it, and her card had it before it was hers. Telling that apart needs the login to list its phones.
 
 A held phone is flagged, as a held email is. Otherwise the next login to send a gift to her number would take it.
 

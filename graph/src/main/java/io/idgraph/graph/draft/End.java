@@ -111,6 +111,11 @@ public final class End implements Party {
         return Member.personOf(profile());
     }
 
+    @Override
+    public Member phone() {
+        return Member.phoneOf(profile());
+    }
+
     public long age() {
         return profile().age(member);
     }

@@ -17,4 +17,7 @@ public interface Party {
 
     /** See {@link Member#personOf}. */
     Member person();
+
+    /** See {@link Member#phoneOf}. Only the sixth edition may ask. */
+    Member phone();
 }

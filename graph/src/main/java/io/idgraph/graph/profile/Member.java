@@ -41,6 +41,12 @@ public record Member(long age, long history, long intactSince, boolean hasCutEma
                 : found;
     }
 
+    /** The oldest phone, else {@link #NOBODY}. */
+    public static Member phoneOf(Profile profile) {
+        int phone = profile.seniors().oldest(Seniors.Role.PHONE);
+        return phone == IdentifierList.ABSENT ? NOBODY : in(profile, phone);
+    }
+
     /** Whether it is a login whose match is an email of this profile. That is nearly always the oldest. */
     private boolean hasMatchIn(Profile profile) {
         int emails = profile.count(Kind.LOGIN) == 0 ? 0 : profile.count(Kind.EMAIL);

@@ -2,6 +2,7 @@ package io.idgraph.graph.query;
 
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Level;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
@@ -33,6 +34,7 @@ public record ProfileTally(
         @Nullable Set<Identifier> emailHashes,
         Map<String, Integer> ownTypes,
         Member person,
+        Member phone,
         Map<Identifier, End> ends)
         implements Tally {
     private static final int COUNTS_PER_KIND = 3;
@@ -55,13 +57,21 @@ public record ProfileTally(
         public Member person() {
             return profile.person;
         }
+
+        @Override
+        public Member phone() {
+            return profile.phone;
+        }
     }
 
     public static Finder<ProfileTally> finder(Rounds rounds, Limits limits) {
         List<String> types = limits.ownTypesCounted();
-        byte[] question =
-                new ByteWriter().bool(limits.matchesHashes()).strings(types).toBytes();
-        return new Finder<>(rounds, ReadOp.Detail.TALLY, question, in -> read(in, types));
+        ByteWriter question = new ByteWriter().bool(limits.matchesHashes()).strings(types);
+        boolean withPhone = limits.edition().isAtLeast(Edition.SIXTH);
+        if (withPhone) {
+            question.bool(true);
+        }
+        return new Finder<>(rounds, ReadOp.Detail.TALLY, question.toBytes(), in -> read(in, types, withPhone));
     }
 
     static void write(Profile profile, IntList ends, ByteReader question, ByteWriter out) {
@@ -74,14 +84,18 @@ public record ProfileTally(
                 question.bool() ? profile.emailHashes() : null,
                 (hashes, to) -> to.list(List.copyOf(hashes), Identifier::writeTo));
         Member.personOf(profile).writeTo(out);
-        question.list(ByteReader::string).forEach(type -> out.varint(profile.countOwnType(type)));
+        List<String> types = question.list(ByteReader::string);
+        if (question.hasMore() && question.bool()) {
+            Member.phoneOf(profile).writeTo(out);
+        }
+        types.forEach(type -> out.varint(profile.countOwnType(type)));
         out.list(
                 ends,
                 (end, to) -> Member.in(profile, end)
                         .writeTo(to.raw(profile.members().get(end).packed()).varint(profile.splitAt(end))));
     }
 
-    private static ProfileTally read(ByteReader in, List<String> types) {
+    private static ProfileTally read(ByteReader in, List<String> types, boolean withPhone) {
         ProfileTally tally = new ProfileTally(
                 in.varint(),
                 in.smallVarint(),
@@ -90,6 +104,7 @@ public record ProfileTally(
                 in.optional(from -> Set.copyOf(from.list(Identifier::read))),
                 new HashMap<>(),
                 Member.read(in),
+                withPhone ? Member.read(in) : Member.NOBODY,
                 new HashMap<>());
         types.forEach(type -> tally.ownTypes.put(type, in.smallVarint()));
         in.list(from -> new End(Identifier.read(from), from.varint(), Member.read(from)))

@@ -185,10 +185,13 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
                 && !trustsAsMatch(own, other)) {
             return true;
         }
+        if (!gainsItsFirst(Kind.PHONE, own, other) || regainsIntroduced(own, other)) {
+            return false;
+        }
         // She may have named the very phone that her email or card brings, and seen it held as shared.
-        int mayBeThese =
-                other.kind() == Kind.PHONE ? isDirect ? 1 : 0 : other.profile().count(Kind.PHONE);
-        return gainsItsFirst(Kind.PHONE, own, other) && own.person().everPaired(Kind.PHONE) > mayBeThese;
+        boolean mayBeThis =
+                other.kind() == Kind.PHONE ? isDirect : other.phone().everPaired(Kind.LOGIN) > 0;
+        return own.person().everPaired(Kind.PHONE) > (mayBeThis ? 1 : 0);
     }
 
     private boolean takesAHeldPhone() {

@@ -100,7 +100,9 @@ class OpenRemovalIssuesTest {
             withExceptions = AssertionError.class)
     void alsoWhereBrowsersMayIntroduce() {
         tenant.allowIntroductions();
-        soIsTheHashOfAnExpiredBrowser();
+        tenant.apply(link(NOW, ADA, BROWSER), event(Op.EXPIRE, "cookie", NOW + DAY, BROWSER));
+
+        assertThat(tenant.home.giants().size(Table.OPS)).isZero();
     }
 
     @Test

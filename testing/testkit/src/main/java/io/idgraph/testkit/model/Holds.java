@@ -88,7 +88,8 @@ record Holds(Policy policy) {
         return login != null
                 && Stream.of("email", "phone")
                         .filter(kind -> end.profile.count(kind) == 0 && far.profile.count(kind) > 0)
-                        .filter(kind -> kind.equals("phone") || !login.trustsAsMatch(personOf(far.profile)))
+                        .filter(kind -> (kind.equals("phone") && !login.introduced)
+                                || !login.trustsAsMatch(personOf(far.profile)))
                         .anyMatch(kind -> login.everPairedWith(kind) > mayHaveNamed(end, far, kind));
     }
 
@@ -97,7 +98,11 @@ record Holds(Policy policy) {
         if (far.is(kind)) {
             return end.is("login") ? 1 : 0;
         }
-        return kind.equals("phone") ? far.profile.count(kind) : 0;
+        return far.profile.all.stream()
+                .filter(member -> kind.equals("phone") && member.is(kind))
+                .min(Member.OLDEST_FIRST)
+                .map(phone -> Math.min(1, phone.everPairedWith("login")))
+                .orElse(0);
     }
 
     private boolean bothHaveAContact(Claim claim) {
