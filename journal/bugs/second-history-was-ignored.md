@@ -19,8 +19,10 @@ names most of the group's nodes: a word for the leader alone would be true even 
 
 - **A first version** still served a tenant whose home had moved since the snapshots. Its old shard had all of its own log, its new shard had no home to judge, and a move saved no register. A move now does. The census that
   follows compares every home that is still in doubt with what any shard had forgotten at its doubt. Comparing all homes would take their own later writes for another history.
-- **Cost:** each move of a home rewrites the register, at its usual pace. A power loss during an outage of the archive needs `vouch`. Otherwise a shard waits for one listing of its log objects and one of the registers. A busy shard has 17,000 objects for each day of `--keep`, so on
-  S3 that listing has about 120 pages. It was not timed there.
+- **Cost:** each move of a home rewrites the register, at its usual pace. A power loss during an outage of the archive needs `vouch`. Otherwise a shard waits for a few listings and reads.
+- **The first version** waited for the count of the shard's log objects. A busy shard has 120,000 in a week, which S3 lists in 120 pages, one after another. The shard now lists the last 5 minutes, and four times as much until
+  it meets the last object that it remembers. The count follows as before, and finds any object that a wrong clock has dated earlier. Doubling took 11 rounds after two days without power, and outlasted a
+  call. Nothing was timed on S3.
 
 ## At a fork
 

@@ -188,7 +188,8 @@ public final class Node {
                 new BackupContext(loop, groups, control.directory(), archives, taker, scratch),
                 calls,
                 replicas,
-                shards);
+                shards,
+                homes);
         control.reportProblems(backups::problems);
         control.onVouch(backups::vouch);
 

@@ -162,6 +162,25 @@ class AwaitedArchiveTest extends LossFixture {
                 .isEqualTo(writes ? Failure.SET_ASIDE : null);
     }
 
+    /** The shard lists only the end of its log, which must reach back to the snapshots. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 3_000})
+    void aLostWriteIsFoundHoweverLongAgoItWas(int minutes) {
+        begin(1);
+        write(tenant, "cookie:remembered");
+        cluster.world.runFor(10_000);
+        List<Drive.Image> snapshots = backUp();
+        write(tenant, "cookie:later");
+        cluster.world.runFor(10_000);
+        cluster.nodeMachines().forEach(Machine::losePower);
+        cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(minutes * 60_000L));
+        cluster.world.store(ARCHIVE).setDelayMillisMax(200);
+
+        rebootOn(snapshots);
+
+        assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isEqualTo(Failure.SET_ASIDE);
+    }
+
     private void goBackWithoutWaiting(List<Drive.Image> snapshots) {
         for (int i = 0; i < snapshots.size(); i++) {
             cluster.nodeMachines().get(i).losePower();

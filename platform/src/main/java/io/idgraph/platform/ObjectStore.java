@@ -19,6 +19,13 @@ public interface ObjectStore {
     /** The objects and folders directly in a folder, by their names within it, sorted. The top folder is "". */
     CompletableFuture<List<String>> list(String folder);
 
+    /** Those that sort after this name. A store that lists in pages need not fetch the others. */
+    default CompletableFuture<List<String>> listAfter(String folder, String child) {
+        return list(folder)
+                .thenApply(all ->
+                        all.stream().filter(one -> one.compareTo(child) > 0).toList());
+    }
+
     /** Does nothing if there is no such object. */
     CompletableFuture<Void> delete(String name);
 

@@ -118,6 +118,11 @@ public final class Archive {
         return explained(mount.checked(folder, () -> store.list(folder), List::isEmpty));
     }
 
+    /** See {@link ObjectStore#listAfter}. */
+    public CompletableFuture<List<String>> listAfter(String folder, String child) {
+        return explained(mount.checked(folder, () -> store.listAfter(folder, child), List::isEmpty));
+    }
+
     public CompletableFuture<Void> delete(String name) {
         return remove(name, () -> store.delete(name));
     }

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.backup;
 
 import io.idgraph.cluster.api.BackupService;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Replicas;
@@ -14,11 +15,11 @@ public final class Backups {
     private final DoubtedShards doubts;
     private final BackupService service;
 
-    public Backups(BackupContext context, Calls calls, Replicas replicas, Shards shards) {
+    public Backups(BackupContext context, Calls calls, Replicas replicas, Shards shards, LeaderContext homes) {
         new HomeLogs(shards).serve(calls);
         leader = new BackupLeader(context, replicas);
         leader.start(calls);
-        doubts = new DoubtedShards(context, shards);
+        doubts = new DoubtedShards(context, shards, homes);
         doubts.start();
         service = new BackupRequests(context, calls);
     }

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.Register;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
+import io.idgraph.cluster.logarchive.ForgottenLog;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.control.api.BackupSetting;
@@ -32,9 +34,11 @@ final class DoubtedShards {
 
     private final BackupContext context;
     private final Shards shards;
+    private final LeaderContext homes;
     private final Map<Shard, Wait> waits = new LinkedHashMap<>();
 
-    DoubtedShards(BackupContext context, Shards shards) {
+    DoubtedShards(BackupContext context, Shards shards, LeaderContext homes) {
+        this.homes = homes;
         this.context = context;
         this.shards = shards;
     }
@@ -99,7 +103,7 @@ final class DoubtedShards {
         void tick() {
             if (context.loop().millis() >= dueAt && obstacle() == null) {
                 dueAt = Long.MAX_VALUE;
-                CompletableFuture<Void> ending = Futures.attempt(this::catchUpWithArchive)
+                CompletableFuture<Void> ending = Futures.attempt(this::compare)
                         .thenCompose(_ -> obstacle() == null && equals(waits.get(shard))
                                 ? shard.endDoubt()
                                 : completedFuture(null));
@@ -110,7 +114,6 @@ final class DoubtedShards {
             }
         }
 
-        /** The log is compared when its objects are counted, and a home that lacks some is set aside before that ends. */
         private @Nullable String obstacle() {
             BackupSetting setting = context.catalog().setting();
             ArchiveMarks marks = shard.histories().archived();
@@ -118,20 +121,25 @@ final class DoubtedShards {
             if (census != null && census.coversAll()) {
                 return "the census has not ended";
             }
-            if (setting.writes() && (marks.cluster() != setting.cluster() || !marks.isCounted())) {
-                return "its log in " + setting.url() + " has not been read";
+            if (setting.writes() && marks.cluster() != setting.cluster()) {
+                return "it has not taken up " + setting.url();
             }
             return context.catalog().awaitsComparison() ? "the control group has not read " + setting.url() : null;
         }
 
-        /** If the archive has a later catalog than this node, only the control group can tell whether it has lost that. */
-        private CompletableFuture<Void> catchUpWithArchive() {
+        /**
+         * A home that lacks some of the log is set aside before this ends. If the archive has a later catalog than this node,
+         * only the control group can tell whether it has lost that.
+         */
+        private CompletableFuture<Void> compare() {
             BackupSetting setting = context.catalog().setting();
             if (!setting.writes()) {
                 return completedFuture(null);
             }
             Archive archive = context.archives().open(setting.url());
-            return archive.has(ArchivePaths.next(setting.cluster()))
+            return new ForgottenLog(homes, shard, archive)
+                    .checkNewest()
+                    .thenCompose(_ -> archive.has(ArchivePaths.next(setting.cluster())))
                     .thenCompose(wasLeft -> Register.newestVersion(archive, setting.cluster())
                             .thenCompose(newest ->
                                     wasLeft || newest > context.directory().version()

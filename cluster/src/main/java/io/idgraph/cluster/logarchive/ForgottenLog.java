@@ -10,6 +10,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.Verdict;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +21,30 @@ import java.util.concurrent.CompletableFuture;
  * Compares a shard with the log objects that it does not remember writing. After a power loss its homes have all their
  * positions. One that has leapt over any is from snapshots that nobody marked, and is set aside.
  */
-record ForgottenLog(LeaderContext context, Shard shard, Archive archive) {
+public record ForgottenLog(LeaderContext context, Shard shard, Archive archive) {
+    private static final long FIRST_WINDOW_MILLIS = Duration.ofMinutes(5).toMillis();
+    private static final int WINDOW_GROWTH = 4;
+
+    /** For a shard whose tenants wait. A week of its log has 120,000 objects, so it lists back only to one that it remembers. */
+    public CompletableFuture<Void> checkNewest() {
+        return listNewest(FIRST_WINDOW_MILLIS).thenCompose(this::check);
+    }
+
+    private CompletableFuture<List<LogObjectName>> listNewest(long windowMillis) {
+        long cluster = shard.histories().archived().cluster();
+        long lastRemembered = shard.objectsRemembered() - 1;
+        long since = context.directory().lateMillis() - windowMillis;
+        if (lastRemembered < 0
+                || since <= 0
+                || windowMillis > context.directory().backups().setting().keepMillis()) {
+            return LogObjectName.list(archive, cluster, shard.id());
+        }
+        return LogObjectName.listSince(archive, cluster, shard.id(), since)
+                .thenCompose(names -> names.stream().anyMatch(name -> name.sequence() == lastRemembered)
+                        ? completedFuture(names)
+                        : listNewest(WINDOW_GROWTH * windowMillis));
+    }
+
     CompletableFuture<Void> check(List<LogObjectName> names) {
         ArchiveMarks marks = shard.histories().archived();
         List<LogObjectName> forgotten = names.stream()

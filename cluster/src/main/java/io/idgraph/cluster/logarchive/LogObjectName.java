@@ -32,10 +32,20 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
     /** Oldest first. Others may have put files there too. */
     public static CompletableFuture<List<LogObjectName>> list(Archive archive, long cluster, int shard) {
         String folder = ArchivePaths.log(cluster, shard);
-        return archive.list(folder)
-                .thenApply(children -> children.stream()
-                        .flatMap(child -> parse(cluster, folder + child).stream())
-                        .toList());
+        return archive.list(folder).thenApply(children -> among(children, cluster, folder));
+    }
+
+    /** Those that are dated from this time on. */
+    static CompletableFuture<List<LogObjectName>> listSince(Archive archive, long cluster, int shard, long millis) {
+        String folder = ArchivePaths.log(cluster, shard);
+        return archive.listAfter(folder, ArchivePaths.number(millis))
+                .thenApply(children -> among(children, cluster, folder));
+    }
+
+    private static List<LogObjectName> among(List<String> children, long cluster, String folder) {
+        return children.stream()
+                .flatMap(child -> parse(cluster, folder + child).stream())
+                .toList();
     }
 
     /** Undoes {@link #text}, and is empty for any other name in the cluster's folder. */

@@ -14,6 +14,10 @@ interface BlockingStore {
     /** In any order. */
     List<String> list(String folder) throws StoreException;
 
+    default List<String> listAfter(String folder, String child) throws StoreException {
+        return list(folder).stream().filter(one -> one.compareTo(child) > 0).toList();
+    }
+
     void delete(String name) throws StoreException;
 
     Draft open(String name) throws StoreException;

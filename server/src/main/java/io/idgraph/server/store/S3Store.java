@@ -104,21 +104,28 @@ final class S3Store implements BlockingStore {
 
     @Override
     public List<String> list(String folder) throws StoreException {
+        return listAfter(folder, "");
+    }
+
+    @Override
+    public List<String> listAfter(String folder, String child) throws StoreException {
         String within = prefix + folder;
         List<String> keys = new ArrayList<>();
         try {
             for (var page : client(USUAL)
-                    .listObjectsV2Paginator(
-                            list -> list.bucket(bucket).prefix(within).delimiter("/"))) {
+                    .listObjectsV2Paginator(list -> list.bucket(bucket)
+                            .prefix(within)
+                            .delimiter("/")
+                            .startAfter(child.isEmpty() ? null : within + child))) {
                 page.contents().forEach(object -> keys.add(object.key()));
-                page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
+                page.commonPrefixes().forEach(inner -> keys.add(inner.prefix()));
             }
         } catch (SdkException | UncheckedIOException e) {
             throw explain(e);
         }
         return keys.stream()
                 .map(key -> key.substring(within.length()))
-                .filter(child -> !child.isEmpty())
+                .filter(one -> one.compareTo(child) > 0)
                 .toList();
     }
 

@@ -59,6 +59,11 @@ final class ThreadedStore implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<List<String>> listAfter(String folder, String child) {
+        return run(folder, _ -> store.listAfter(folder, child).stream().sorted().toList());
+    }
+
+    @Override
     public CompletableFuture<Void> delete(String name) {
         return run(name, _ -> {
                     store.delete(name);

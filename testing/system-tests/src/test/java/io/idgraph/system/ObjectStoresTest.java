@@ -157,6 +157,8 @@ class ObjectStoresTest {
                     .forEach(CompletableFuture::join);
         }
         assertThat(await(() -> store.list("many/"))).isEqualTo(names);
+        assertThat(await(() -> store.listAfter("many/", "0049"))).isEqualTo(names.subList(50, MANY));
+        assertThat(await(() -> store.listAfter("many/", "109"))).isEqualTo(names.subList(1_090, MANY));
     }
 
     private void draftsCanBeAborted(ObjectStore store, byte[] large) {
