@@ -8,12 +8,12 @@ import java.util.stream.IntStream;
 /** Finds a file that was cut inside its last column, where login 1207 has become 12 and the row is otherwise whole. */
 final class CutEnd {
     static final String PROBLEM =
-            "the file ends without a line break, in an ID that is shorter than those above it; is it cut short?"
+            "the file ends without a line break, in an ID that is shorter than one above it; is it cut short?"
                     + " If it is whole, add a line break";
 
     private static final int IDS_KEPT = 100;
 
-    /** Of fewer, the last is too often the shortest by chance. */
+    /** A shorter file is likelier to be typed by hand than cut. */
     private static final int IDS_MIN = 20;
 
     private final TextFile file;
@@ -41,9 +41,11 @@ final class CutEnd {
     }
 
     private boolean isLikeTheirStart(String id) {
-        return above.stream().allMatch(other -> other.length() > id.length())
+        List<String> longer =
+                above.stream().filter(other -> other.length() > id.length()).toList();
+        return !longer.isEmpty()
                 && IntStream.range(0, id.length())
-                        .allMatch(i -> above.stream()
+                        .allMatch(i -> longer.stream()
                                 .anyMatch(other ->
                                         Character.getType(other.charAt(i)) == Character.getType(id.charAt(i))));
     }

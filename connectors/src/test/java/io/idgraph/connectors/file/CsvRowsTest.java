@@ -412,12 +412,20 @@ class CsvRowsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a whole file that ends in login 12 is the same", withExceptions = AssertionError.class)
     void refusesACutLoginThatIsAsLongAsOneAbove() throws IOException {
         assertThat(read("email,login\nc@x.org,17\n" + "a@x.org,1206\n".repeat(30) + "b@x.org,12"))
                 .last()
                 .asString()
                 .doesNotContain("login:12");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a whole file that ends in ada@x.co is the same", withExceptions = AssertionError.class)
+    void refusesACutEmail() throws IOException {
+        assertThat(read("login,email\n" + "1206,b@x.com\n".repeat(30) + "1207,ada@x.co"))
+                .last()
+                .asString()
+                .doesNotContain("email:ada@x.co");
     }
 
     @Test
