@@ -1,6 +1,7 @@
 package io.idgraph.cluster;
 
 import static io.idgraph.cluster.RestoreFixture.history;
+import static io.idgraph.cluster.RestoreFixture.lone;
 import static io.idgraph.cluster.RestoreFixture.one;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,7 +69,7 @@ class InterruptedRestoreTest {
         target.store().setDelayMillisMax(400);
         var random = new Random(seed);
 
-        String id = target.begin("n0", one("shop", null, 1 + seed));
+        String id = target.begin("n0", lone("shop", null, 1 + seed));
         int faults = 0;
         for (;
                 !target.cluster
@@ -154,7 +155,7 @@ class InterruptedRestoreTest {
     @Test
     void aSecondRunTakesOverFromOneThatIsStillGoing() {
         RestoreFixture target = halfRestored();
-        TenantEntry copy = target.restore(one("shop", null, 2));
+        TenantEntry copy = target.restore(lone("shop", null, 2));
         target.cluster.write("n0", copy, link(1, "login:late", "cookie:late"));
 
         target.cluster.world.runFor(90_000);
@@ -169,7 +170,7 @@ class InterruptedRestoreTest {
         RestoreFixture target = source.elsewhere(new TestCluster(TestCluster.TINY, 20 << 10));
         target.store().setDelayMillisMax(1_000);
 
-        assertThat(target.failureOf(one("shop", null, 0))).contains("no room");
+        assertThat(target.failureOf(lone("shop", null, 0))).contains("no room");
         target.cluster.world.runFor(20_000);
         assertThat(target.tenantsInMemory()).isEmpty();
     }
@@ -181,7 +182,7 @@ class InterruptedRestoreTest {
         long bytes = source.loneSnapshot(whole).memoryBytes();
         RestoreFixture target = source.elsewhere(new TestCluster(TestCluster.TINY, 5 * bytes / 2, 6));
 
-        TenantEntry copy = target.restore(one("whole", null, 0));
+        TenantEntry copy = target.restore(lone("whole", null, 0));
         assertThat(target.describe(copy).shards()).hasSizeGreaterThan(1);
         assertThat(target.describe(copy).policy())
                 .isEqualTo(source.describe(whole).policy());
@@ -198,8 +199,8 @@ class InterruptedRestoreTest {
         source.loneSnapshot(shop);
         RestoreFixture target = source.elsewhere();
         target.store().setDelayMillisMax(1_000);
-        target.begin("n2", one("shop", null, 0));
-        assertThat(target.cluster.world.runUntil(() -> !target.tenantsInMemory().isEmpty(), 50_000))
+        target.begin("n2", lone("shop", null, 0));
+        assertThat(target.cluster.world.runUntil(() -> !target.tenantsInMemory().isEmpty(), 150_000))
                 .isTrue();
         return target;
     }

@@ -119,7 +119,7 @@ class LatePolicyTest {
         PolicyChange early = sentNow(5, 0);
         cluster.world.runFor(500);
         cluster.call("n0", service -> service.deleteTenant("shop"));
-        fixture.restore(RestoreFixture.one("shop", null, 0));
+        fixture.restore(RestoreFixture.lone("shop", null, 0));
 
         long age = cluster.world.millis() - sent;
         assertThat(age).isLessThan(5_000);

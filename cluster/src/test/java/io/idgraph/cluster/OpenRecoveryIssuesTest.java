@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.graph.event.Op;
@@ -42,16 +43,19 @@ class OpenRecoveryIssuesTest extends LossFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a lone snapshot knows of nothing later", withExceptions = AssertionError.class)
-    void anErasureOutlivesARestoreFromALoneSnapshot() {
+    void aLoneSnapshotBringsNobodyBackUnlessThatIsAccepted() {
         var source = new RestoreFixture(cluster);
         source.loneSnapshot(tenant);
         cluster.write("n0", tenant, operator(Op.ERASE, "e", 5, "cookie:kept"));
         cluster.world.runFor(10_000);
         RestoreFixture target = source.elsewhere();
+        RestoreRequest plain = RestoreFixture.one("t", "t", 0);
+        var withYes = new RestoreRequest(plain.url(), "t", plain.to(), plain.from(), null, 0, 0, false, true);
 
-        assertThat(target.export(target.restore(RestoreFixture.one("t", "t", 0))))
-                .isEmpty();
+        assertThat(target.failureOf(plain)).contains("--accept-lost-erasures");
+        assertThat(target.failureOf(withYes)).contains("--accept-lost-erasures");
+        assertThat(target.exists("t")).isFalse();
+        assertThat(target.export(target.restore(plain.acceptingLostErasures()))).isNotEmpty();
     }
 
     @Test

@@ -261,7 +261,7 @@ class RemadeTenantTest {
         cluster.call("n0", service -> service.deleteTenant("shop"));
         cluster.world.runFor(2_000);
 
-        String restore = fixture.begin("n4", RestoreFixture.one("shop", null, 0));
+        String restore = fixture.begin("n4", RestoreFixture.lone("shop", null, 0));
         cluster.world.network().heal();
         fixture.await("n4", restore);
 

@@ -61,6 +61,11 @@ final class RestoreFixture {
         return RestoreRequest.ofOne(URL, tenant, RestoreRequest.END, as, partitions);
     }
 
+    /** For a lone snapshot whose tenant the cluster does not have. */
+    static RestoreRequest lone(String tenant, String as, int partitions) {
+        return one(tenant, as, partitions).acceptingLostErasures();
+    }
+
     /** Few enough identifiers for merges, holds, retractions, blocks and splits, and long enough for many objects. */
     static Event[] history(int from, int to) {
         var random = new Random(from);

@@ -1,6 +1,7 @@
 package io.idgraph.cluster;
 
 import static io.idgraph.cluster.RestoreFixture.history;
+import static io.idgraph.cluster.RestoreFixture.lone;
 import static io.idgraph.cluster.RestoreFixture.one;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,7 +53,7 @@ class SnapshotRestoreTest {
         source.loneSnapshot(shop);
 
         RestoreFixture target = source.elsewhere();
-        TenantEntry copy = target.restore(one("shop", "copy", partitionsOfCopy));
+        TenantEntry copy = target.restore(lone("shop", "copy", partitionsOfCopy));
 
         assertThat(copy.lineage().ancestors()).containsExactly(shop.lineage().id());
         assertThat(target.export(copy)).isEqualTo(profiles);
@@ -102,7 +103,7 @@ class SnapshotRestoreTest {
         RestoreFixture target = source.elsewhere();
         long position = taken.join().results().getFirst().position();
         assertThat(source.describe(shop).position()).isGreaterThan(position + 20);
-        assertThat(target.export(target.restore(one("shop", null, 0)))).isEqualTo(moments.get(position));
+        assertThat(target.export(target.restore(lone("shop", null, 0)))).isEqualTo(moments.get(position));
     }
 
     @Test
@@ -138,8 +139,7 @@ class SnapshotRestoreTest {
         assertThat(moving.cluster.world.await(taking, 600_000).failures()).isEmpty();
         assertThat(ArchiveScenes.objects(moving, begun)).hasSize(1);
         RestoreFixture target = moving.elsewhere();
-        assertThat(target.export(target.restore(RestoreFixture.one("shop", null, 0))))
-                .isEqualTo(moving.export(shop));
+        assertThat(target.export(target.restore(lone("shop", null, 0)))).isEqualTo(moving.export(shop));
     }
 
     @Test
@@ -172,7 +172,7 @@ class SnapshotRestoreTest {
         for (long skewMillis : List.of(0L, 86_400_000L, -3_600_000L, 0L)) {
             RestoreFixture target = earlier.elsewhere();
             target.cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(skewMillis));
-            long position = giveOut(target, target.restore(one("shop", null, 0)), givenOut);
+            long position = giveOut(target, target.restore(lone("shop", null, 0)), givenOut);
             assertThat(position).isGreaterThan(last + (last > 10 ? 8_000_000_000L : 0));
             last = position;
             earlier = target;
@@ -186,7 +186,7 @@ class SnapshotRestoreTest {
         for (long laterMillis : List.of(0L, 20_000L)) {
             RestoreFixture target = source.elsewhere();
             target.cluster.world.runFor(laterMillis);
-            giveOut(target, target.restore(one("shop", null, 0)), givenOut);
+            giveOut(target, target.restore(lone("shop", null, 0)), givenOut);
         }
     }
 
@@ -237,15 +237,15 @@ class SnapshotRestoreTest {
             for (Consumer<String> harm :
                     List.<Consumer<String>>of(target.store()::damage, target.store()::cutShort, target.store()::lose)) {
                 harm.accept(name);
-                assertThat(target.failureOf(one("shop", null, 0))).contains("damaged", name);
+                assertThat(target.failureOf(lone("shop", null, 0))).contains("damaged", name);
                 assertThat(target.exists("shop")).isFalse();
                 source.store().copyTo(target.store());
             }
         }
         target.store().damage(ArchivePaths.manifest(snapshot.saved()));
-        assertThat(target.failureOf(one("shop", null, 0))).contains("damaged");
+        assertThat(target.failureOf(lone("shop", null, 0))).contains("damaged");
         target.store().lose(ArchivePaths.manifest(snapshot.saved()));
-        assertThat(target.failureOf(one("shop", null, 0))).contains("no finished snapshot");
+        assertThat(target.failureOf(lone("shop", null, 0))).contains("no finished snapshot");
 
         target.cluster.world.runFor(20_000);
         assertThat(target.tenantsInMemory()).isEmpty();

@@ -177,6 +177,10 @@ final class TenantRestore {
             throw Origin.noSnapshotBefore(origin.oldest());
         }
         lossPast(end, run == null ? null : run.flaw()).ifPresent(losses::add);
+        if (run == null && !hasSourceItself) {
+            acceptLostErasures("it is a lone snapshot of a tenant that this cluster does not have,"
+                    + " so anybody who was erased since would come back");
+        }
         return Sweep.over(
                         origin.bars(),
                         1,
