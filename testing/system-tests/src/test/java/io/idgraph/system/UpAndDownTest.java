@@ -111,7 +111,7 @@ class UpAndDownTest {
         assertThat(acceptLoss().exitCode()).isEqualTo(Exit.FAILED);
         assertThat(acceptLoss("--yes").err()).contains("named with --gone");
         assertThat(acceptLoss("--yes", "--gone=node-2").succeeded().out()).contains("reopens");
-        run("backup", "off").succeeded();
+        forgoArchive();
 
         assertThat(tenant.resolve("cookie:a").orElseThrow().size()).isEqualTo(2);
         tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
@@ -135,7 +135,7 @@ class UpAndDownTest {
 
         assertThat(up().succeeded().err()).contains("go on as a new cluster", "keys resume", "backup off");
         awaitStatus("or idgraph backup off if it had none");
-        run("backup", "off").succeeded();
+        forgoArchive();
         tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
         assertThat(tenant.info().position()).isGreaterThan(1L << 40);
 
@@ -185,7 +185,7 @@ class UpAndDownTest {
                     .succeeded();
         }
         up().succeeded();
-        run("backup", "off").succeeded();
+        forgoArchive();
         tenant.send(List.of(Event.link(3, "login:a", "cookie:c")));
         assertThat(tenant.info().position()).isGreaterThan(1L << 40);
     }
@@ -220,6 +220,10 @@ class UpAndDownTest {
         while (!run("status").out().contains(text)) {
             Thread.sleep(200);
         }
+    }
+
+    private void forgoArchive() {
+        Run.of("backup", "off", "--dir=" + directory).succeeded();
     }
 
     private Run up(String... options) {
