@@ -18,6 +18,7 @@ class OpenSecondContactsTest {
     private static final String EMAIL = "email:ada@example.com";
 
     private static final String FRIEND = "email:friend@example.com";
+    private static final String RECIPIENTS_PHONE = "phone:+14155550102";
 
     private final LocalTenant tenant = new LocalTenant();
 
@@ -97,5 +98,27 @@ class OpenSecondContactsTest {
         tenant.repair();
 
         assertThat(tenant.together(ADA, second)).isFalse();
+    }
+
+    @Test
+    void aCardBringsNoRecipientsPhoneWhileHersIsAnothers() {
+        checkCardWithRecipientsPhone();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a login counts its phones, and does not list them", withExceptions = AssertionError.class)
+    void norOneThatAThirdLoginHasNamed() {
+        tenant.apply(link(NOW, "login:cy", "phone:+14155550103"), link(NOW, "login:cy", RECIPIENTS_PHONE));
+
+        checkCardWithRecipientsPhone();
+    }
+
+    private void checkCardWithRecipientsPhone() {
+        String shared = "phone:+14155550101";
+        tenant.apply(link(NOW, "login:bob", shared), link(NOW, ADA, shared), link(NOW, "card:1", RECIPIENTS_PHONE));
+
+        tenant.apply(link(NOW + 1, ADA, "card:1"));
+
+        assertThat(tenant.together(ADA, RECIPIENTS_PHONE)).isFalse();
     }
 }
