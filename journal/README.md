@@ -6,11 +6,12 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 
 ## Rules and identifiers
 
-- [fourth-edition](fourth-edition.md): introductions, blocks and owners, as the rules now stand.
+- [fourth-edition](fourth-edition.md): introductions, blocks and owners.
 - [fourth-edition-checks](fourth-edition-checks.md): one naive model for those rules, and their accuracy.
 - [fifth-edition](fifth-edition.md): two editions at once, during a rolling upgrade.
+- [sixth-edition](sixth-edition.md): dropping three guesses, so that the defaults hold a doubtful pair.
 - [lookalike-events](lookalike-events.md): three faults in which one event can need two results.
-- [twins](twins.md): the open faults of the rules, and why they stay.
+- [twins](twins.md): the faults of the rules that two histories share.
 - [auto-repair](auto-repair.md): blocking hubs and rejoining people automatically.
 - [hubs-by-rate](hubs-by-rate.md): telling a hub from a person with many cookies.
 - [hashed-emails](hashed-emails.md): why an address and its hash are one identifier.
@@ -26,6 +27,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [seen-times](seen-times.md): where an identifier's last sighting is stored.
 - [sweeps](sweeps.md): finding what has expired.
 - [purges](purges.md): getting erased values off the disks.
+- [fenced-uploads](fenced-uploads.md): keeping a late upload from undoing a purge.
+- [restored-expiry](restored-expiry.md): what a restore knows of sweeps.
 - [deleted-tenants](deleted-tenants.md): deleting a tenant, and reusing its name.
 
 ## Tables and large profiles
@@ -33,7 +36,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [tables-or-rocksdb](tables-or-rocksdb.md): why the graph is in memory.
 - [packed-tables](packed-tables.md): the off-heap hash tables.
 - [profile-record](profile-record.md): a profile's layout in bytes.
-- [twins](twins.md): cutting a large profile without copying it.
+- [cutting-giants](cutting-giants.md): cutting a large profile without copying it.
 - [giants-in-steps](giants-in-steps.md): merging and blocking large profiles without holding the loop.
 
 ## Spread tenants
@@ -84,6 +87,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [disk-rule](disk-rule.md): the one rule that replaced it.
 - [parting-word](parting-word.md): a planned reboot beside a dead node.
 - [disks-that-look-alike](disks-that-look-alike.md): the losses and waits that no rule can end.
+- [key-lease](key-lease.md): how long a node that is cut off takes keys.
 - [checkpoint-cost](checkpoint-cost.md): cheaper checkpoints, and when they are written.
 - [large-shards](large-shards.md): checkpoints and rebuilds of very large shards.
 - [replica-digests](replica-digests.md): comparing replicas' records.
@@ -145,6 +149,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [client-and-import](client-and-import.md): ordering in the Java client, and reading users' files.
 - [client-lookups](client-lookups.md): shared and hedged lookups.
 - [python-client](python-client.md): the Python client's sender, and its HTTP library.
+- [retries-and-names](retries-and-names.md): what a retry knows of its first attempt.
 - [real-values](real-values.md): values, files and times as they really come.
 - [misleading-inputs](misleading-inputs.md): inputs that look sound and merge strangers.
 - [warehouse-files](warehouse-files.md): folders, many tenants and a flat export.
@@ -174,9 +179,11 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [seeds-with-purges](seeds-with-purges.md): seeds that failed in purges.
 - [admitted-faults](admitted-faults.md): what became of the known faults of 0.3.0.
 - [promises-0.5.0](promises-0.5.0.md): each promise of 0.5.0, what checks it, and the verdict.
+- [promises-0.5.1](promises-0.5.1.md): the same for 0.5.1.
 - [promises-compared](promises-compared.md): the promises of 0.3.0 against those of 0.4.0.
 - [changed-tests](changed-tests.md): the tests that changed in 0.4.0.
 - [eased-tests](eased-tests.md): the tests that 0.5.0 eased or removed, and their demands now.
+- [review-tests-of-0.5.1](review-tests-of-0.5.1.md): a model-labelled review of the tests that changed in 0.5.1.
 - [contradictions](contradictions.md): where the documents of 0.5.0 disagreed, and which side holds.
 - [old-cases](old-cases.md): old bug reports, run against 0.5.0.
 
@@ -195,3 +202,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [review-forgetting](review-forgetting.md): expiry.
 - [review-purges](review-purges.md): purges and deletion.
 - [review-platform](review-platform.md): quotas, the feed and Kafka.
+
+## Model-labelled reviews of 0.6.0
+
+- [review-impossible-faults](review-impossible-faults.md): a second reading of the faults that were said to have no fix.

@@ -49,7 +49,7 @@ CPU time. It ran on a shared AMD EPYC virtual machine under heavy other load; ru
 | Dense halves, 350,000 edges | 20 / 26 | 9.6 / 12 |
 
 Blocking the centre of a star, which makes 50,000 profiles and as many held pairs, takes 65 to 240 ms in one piece. Such
-events were later made to pause: see [storms](storms.md). A cut into two large halves later stopped copying: see [twins](twins.md).
+events were later made to pause: see [storms](storms.md). A cut into two large halves later stopped copying: see [twins](cutting-giants.md).
 
 ## What did not work
 

@@ -42,7 +42,7 @@ through one waited for the cut twice. The dense cut's p50 fell from 47 to 24 ms,
 Ten dense cuts a second spent 795 ms of every 6 s in the collector, with pauses of 130 ms (loaded). Each cut and join made
 new arrays of several megabytes that lived just long enough to be promoted. A larger young generation would have cost every
 node about 200 MB for good. Instead holes are closed in place, neighbour lists are rebuilt in their old arrays, and the giant that
-was last merged away lends its arrays to the next piece: 101 ms in 6 s. Most such cuts now [copy nothing](twins.md).
+was last merged away lends its arrays to the next piece: 101 ms in 6 s. Most such cuts now [copy nothing](cutting-giants.md).
 
 ## Spread cuts
 
