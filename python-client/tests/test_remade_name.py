@@ -3,12 +3,13 @@
 import json
 from collections.abc import Callable
 from http.client import HTTPConnection
+from time import time
 from urllib.parse import urlencode
 
 import pytest
 from cluster import Cluster
 from conftest import Stubs, new_tenant
-from stub import Reply, Script, Seen, error, first
+from stub import NOW, Reply, Script, Seen, error, first
 
 from idgraph import Client, Event, IdgraphError, SendError, Tenant
 
@@ -144,16 +145,30 @@ def test_a_key_is_made_once(cluster: Cluster, client: Client, shop: Tenant, stub
     assert Client(cluster.urls, made["key"]).call("GET", path(shop.name))
 
 
-@pytest.mark.usefixtures("clock")
-def test_where_deletions_have_no_numbers_one_in_doubt_is_not_repeated(stubs: Stubs) -> None:
-    stub = stubs(first(None))
-    with pytest.raises(IdgraphError, match="no_answer"):
-        delete(Client(stub.url, "key"), "shop")
-    assert len(stub.seen) == 1
+@pytest.mark.parametrize("stops_wall_clock", [False, True])
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_client_that_stood_still_spares_the_successor(
+    stubs: Stubs, monkeypatch: pytest.MonkeyPatch, change: Change, stops_wall_clock: bool
+) -> None:
+    """A suspend stops the monotonic clock, and a paused virtual machine both."""
+    gone = {"error": "tenant_deleted", "tenant": "shop", "deletion": 9, "deletion_age_ms": 30_000, "now": NOW + 60_000}
+
+    def script(seen: Seen) -> Reply:
+        if "last_deletion" in seen.query:
+            return Reply(gone, 410)
+        if not stops_wall_clock:
+            monkeypatch.setattr("idgraph._moment.time", lambda: time() + 60)
+        return LOST
+
+    stub = stubs(script)
+    stub.fixed["/v1/key"] = {"last_deletion": 5, "now": NOW}
+    with pytest.raises(IdgraphError, match="tenant_deleted"):
+        change(Client(stub.url, "key", route=False), "shop")
+    assert [seen.query.get("last_deletion") for seen in stub.seen] == [None, "5"]
 
 
 @pytest.mark.usefixtures("clock")
-def test_and_other_calls_are_repeated_in_the_form_that_such_nodes_take(stubs: Stubs) -> None:
-    stub = stubs(first(None, Reply({"key": "k"})))
+def test_without_numbers_a_creation_is_repeated_in_the_form_that_such_nodes_take(stubs: Stubs) -> None:
+    stub = stubs(first(Reply({}), None, Reply({"key": "k"})))
     assert Client(stub.url, "key").call("POST", f"{path('shop')}/keys", {"scope": "read"}) == {"key": "k"}
-    assert [(list(seen.query), seen.events) for seen in stub.seen] == [(["sent_at"], [{"scope": "read"}])] * 2
+    assert [(list(seen.query), seen.events) for seen in stub.seen[1:]] == [(["sent_at"], [{"scope": "read"}])] * 2

@@ -69,6 +69,7 @@ def test_a_send_names_a_tenant_in_doubt_before_one_that_was_refused(stubs: Stubs
 
 def test_a_quota_that_may_have_been_set_is_not_refused(stubs: Stubs) -> None:
     stub = stubs(first(error(503, "unavailable"), then=lambda _: error(429, "overloaded", 100)))
+    stub.fixed["/v1/key"] = {"last_deletion": 0}
     with pytest.raises(IdgraphError, match="unavailable"):
         Client(stub.url, "key").call("PUT", "/v1/tenants/shop/quota", {"identifiers": 1})
 

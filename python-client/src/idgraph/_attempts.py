@@ -2,18 +2,26 @@
 
 import re
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from time import monotonic
+from dataclasses import dataclass, field, replace
 from typing import Self
 from uuid import uuid4
 
 import msgspec
 
 from ._errors import IdgraphError, may_have_acted, says_nothing_was_saved
+from ._moment import Moment
 from ._transport import Request, T
 
 _BY_NAME = re.compile(r"/v1/(events|tenants/.+)")
 _KEYS = re.compile(r"/v1(/tenants/[^/]+)?/keys")
+
+
+@dataclass(frozen=True, slots=True)
+class Heard:
+    """The cluster's last deletion, as a node lately told it along with its time."""
+
+    last_deletion: int
+    cluster_lead: float | None
 
 
 @dataclass(slots=True)
@@ -21,14 +29,14 @@ class Attempts:
     # The number of a deletion that came before the first attempt, as did all with lower ones. It is None until then,
     # and if the cluster does not number them.
     last_deletion: int | None = None
-    first_at: float = 0
+    first_at: Moment = field(default_factory=Moment)
     doubt: IdgraphError | None = None
     request_id: str | None = None
 
     @classmethod
     def shared(cls, parts: Sequence[Self]) -> Self:
         """For a request that these share. They must have the same `last_deletion`."""
-        return cls(parts[0].last_deletion, min(part.first_at for part in parts))
+        return cls(parts[0].last_deletion, min((part.first_at for part in parts), key=lambda at: at.monotonic))
 
     def learn_from(self, shared: Self) -> None:
         if self.last_deletion is None:
@@ -36,13 +44,13 @@ class Attempts:
         self.last_deletion = shared.last_deletion
         self.doubt = shared.doubt or self.doubt
 
-    def next(self, request: Request[T], heard: int | None) -> Request[T]:
-        """The request for an attempt that begins now. `heard` is the last deletion, as a node lately told it."""
-        if self.last_deletion is None:
-            self.last_deletion, self.first_at = heard, monotonic()
-            if heard is not None and request.method == "POST" and request.body and _KEYS.fullmatch(request.path):
+    def next(self, request: Request[T], heard: Heard | None) -> Request[T]:
+        """The request for an attempt that begins now."""
+        if heard and self.last_deletion is None:
+            self.last_deletion, self.first_at = heard.last_deletion, Moment.ago(0, heard.cluster_lead)
+            if request.method == "POST" and request.body and _KEYS.fullmatch(request.path):
                 self.request_id = str(uuid4())
-        elif _BY_NAME.fullmatch(request.path):
+        elif self.last_deletion is not None and _BY_NAME.fullmatch(request.path):
             request = replace(request, query={"last_deletion": self.last_deletion, **request.query})
         if self.request_id:
             fields = {"request_id": self.request_id, **msgspec.json.decode(request.body)}
@@ -57,7 +65,7 @@ class Attempts:
         deletion = error.deletion
         if deletion is None or self.last_deletion is None:
             return False
-        if deletion.number <= self.last_deletion or deletion.known_since >= self.first_at:
+        if deletion.number <= self.last_deletion or not deletion.known_since.is_surely_before(self.first_at):
             return False
         self.last_deletion = deletion.number
         return True

@@ -34,8 +34,9 @@ def fields_of(event: Event) -> bytes:
 
 
 class Backlog:
-    def __init__(self, tenant: str, limit: int = EVENTS_MAX) -> None:
+    def __init__(self, tenant: str, limit: int = EVENTS_MAX, tenant_id: str | None = None) -> None:
         self.tenant = checked_name(tenant)
+        self.tenant_id = tenant_id
         # Each with its fields. Those in flight are the first.
         self.events: deque[tuple[Event, bytes]] = deque()
         self.settled = 0

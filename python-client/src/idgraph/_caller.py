@@ -11,8 +11,9 @@ from typing import Generic
 
 import msgspec
 
-from ._attempts import Attempts
+from ._attempts import Attempts, Heard
 from ._errors import NO_ANSWER, IdgraphError, blames_node, leaves_doubt
+from ._moment import lead_of
 from ._router import Router
 from ._routes import Routes
 from ._transport import Answer, Request, T
@@ -54,6 +55,8 @@ class Call(Generic[T]):
     # The nodes to try last.
     blamed: frozenset[str] = frozenset()
     attempts: Attempts = field(default_factory=Attempts)
+    # A node that has yet to hear of the finalized upgrade tells no number, but takes one.
+    heard_at_start: Heard | None = None
 
 
 class _Clock(msgspec.Struct):
@@ -90,10 +93,11 @@ class Caller:
         self._abandoned_until = 0.0
         # The time that each node last told, and when it did.
         self._told: dict[str, tuple[int | None, float]] = {}
-        self._last_deletion_heard: int | None = None
+        self._last_deletion_heard: Heard | None = None
 
     def call(self, call: Call[T]) -> Answer[T]:
         """A dated call fails only once none of its attempts can come after whatever the program does next."""
+        call.heard_at_start = self._last_deletion_heard
         try:
             return self._repeat(call)
         except IdgraphError:
@@ -102,6 +106,12 @@ class Caller:
         except BaseException:
             self.abandon(call.in_doubt_until)
             raise
+
+    def numbers_deletions(self) -> bool:
+        """Whether a retry can be kept from a successor without the ID of its tenant."""
+        if not self._last_deletion_heard:
+            self._heard(self.call(Call(_CLOCK)).value)
+        return self._last_deletion_heard is not None
 
     def wait_out(self, expiry: float) -> None:
         try:
@@ -190,7 +200,7 @@ class Caller:
             raise
 
     def _send_dated(self, node: str, call: Call[T], sent_at: int | None, seconds: float) -> Answer[T]:
-        request = call.attempts.next(call.request, self._last_deletion_heard)
+        request = call.attempts.next(call.request, self._last_deletion_heard or call.heard_at_start)
         try:
             return self.router.send(node, replace(request, query={**request.query, "sent_at": sent_at}), seconds)
         except IdgraphError as error:
@@ -211,5 +221,8 @@ class Caller:
 
     def _ask_time(self, node: str, seconds: float) -> int | None:
         told = self.router.send(node, _CLOCK, seconds).value
-        self._last_deletion_heard = told.last_deletion
+        self._heard(told)
         return told.now
+
+    def _heard(self, told: _Clock) -> None:
+        self._last_deletion_heard = None if told.last_deletion is None else Heard(told.last_deletion, lead_of(told.now))

@@ -15,6 +15,7 @@ from ._positions import Positions
 from ._router import ROUTES, Router
 from ._sender import Listener, Sender
 from ._tenant import Tenant
+from ._tenant_id import pinned
 from ._transport import Query, Request, Transport
 from ._writer import Writer
 
@@ -91,7 +92,8 @@ class Client:
         json = b"" if body is None else msgspec.json.encode(dict(body))
         request = Request(method, path, msgspec.json.decode, query, json, wait)
         is_read = method == "GET" or _POSTED_READ.fullmatch(path)
-        return self._caller.call(Call(request, Kind.PLAIN if is_read else Kind.ADMINISTRATIVE)).value
+        call = Call(request) if is_read else pinned(self._caller, Call(request, Kind.ADMINISTRATIVE))
+        return self._caller.call(call).value
 
     def refresh_routes(self) -> None:
         """Fetches the routes now. The client does so in the background every 5 seconds while it is in use."""

@@ -4,17 +4,18 @@ from dataclasses import dataclass, field
 
 from ._answers import Result
 from ._event import Event
+from ._moment import Moment
 
 NO_ANSWER = 0
 
 
 @dataclass(frozen=True, slots=True)
 class Deletion:
-    """The deletion that keeps a retry from a name. It was made by the monotonic time `known_since` at the latest."""
+    """The deletion that keeps a retry from a name. It was made by `known_since` at the latest."""
 
     tenant: str
     number: int
-    known_since: float
+    known_since: Moment
 
 
 @dataclass(eq=False)

@@ -9,9 +9,10 @@ import msgspec
 from ._answers import ChangePage, Profile, Result
 from ._backlog import checked_name
 from ._caller import Call, Caller, Kind
-from ._errors import IdgraphError
+from ._errors import IdgraphError, SendError
 from ._event import Event
 from ._positions import Positions
+from ._tenant_id import current_id
 from ._transport import Query, Request
 from ._writer import Writer
 
@@ -140,7 +141,12 @@ class Tenant:
                 return answer
 
     def _decide(self, event: Event) -> Result:
-        [result] = self.send([event])
+        try:
+            tenant_id = current_id(self._caller, self.name, insist=True)
+        except IdgraphError as error:
+            unsent = {self.name: [event]}
+            raise SendError(error.status, error.code, error.message, unsent=unsent, results=[None]) from error
+        [result] = self._writer.send([(self.name, event)], f"{self._path}/events", tenant_id)
         if not result.saved:
             raise IdgraphError(200, result.reason or result.status, result.message or "the event was refused")
         return result

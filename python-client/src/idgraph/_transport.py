@@ -6,13 +6,13 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from time import monotonic
 from typing import Generic, TypeVar
 from urllib.parse import quote, urlsplit
 
 import msgspec
 
 from ._errors import NO_ANSWER, Deletion, IdgraphError
+from ._moment import Moment, lead_of
 
 T = TypeVar("T")
 Query = Mapping[str, str | int | None]
@@ -54,6 +54,7 @@ class _Rejection(msgspec.Struct):
     tenant: str = ""
     deletion: int = 0
     deletion_age_ms: int = 0
+    now: int | None = None
 
 
 class Transport:
@@ -133,5 +134,6 @@ def _rejection(status: int, body: bytes, retry_after: float) -> IdgraphError:
         rejection = _Rejection("foreign", f"HTTP status {status}")
     error = IdgraphError(status, rejection.error, rejection.message, retry_after, rejection.as_of)
     if rejection.deletion:
-        error.deletion = Deletion(rejection.tenant, rejection.deletion, monotonic() - rejection.deletion_age_ms / 1000)
+        known_since = Moment.ago(rejection.deletion_age_ms / 1000, lead_of(rejection.now))
+        error.deletion = Deletion(rejection.tenant, rejection.deletion, known_since)
     return error

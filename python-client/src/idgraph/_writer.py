@@ -37,13 +37,15 @@ class Writer:
         self._positions = positions
         self.routes = caller.router.routes
 
-    def send(self, events: Iterable[tuple[str, Event]], path: str = MANY_TENANTS) -> list[Result]:
-        """Saves the events on the calling thread, one request after another."""
+    def send(
+        self, events: Iterable[tuple[str, Event]], path: str = MANY_TENANTS, tenant_id: str | None = None
+    ) -> list[Result]:
+        """Saves the events on the calling thread, one request after another. An ID is that of the path's tenant."""
         backlogs: dict[str, Backlog] = {}
         order = []
         for tenant, event in events:
             if tenant not in backlogs:
-                backlogs[tenant] = Backlog(tenant)
+                backlogs[tenant] = Backlog(tenant, tenant_id=tenant_id)
             backlogs[tenant].events.append((event, fields_of(event)))
             order.append(tenant)
         try:
@@ -101,7 +103,7 @@ class Writer:
             "POST",
             path,
             partial(_decode, sum(len(part.events) for part in parts)),
-            {"timeout": millis} if path == MANY_TENANTS else {},
+            {"timeout": millis} if path == MANY_TENANTS else {"tenant_id": first.tenant_id},
             b"".join([part.lines() for part in parts]),
         )
         ops = {event.op for part in parts for event, _ in part.events}

@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -8,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** What the attempts at one change, or at a writer's events, leave to the next. One thread at a time may use it. */
 final class Attempts {
     /** @param lastDeletion the number of a deletion that came before it, as did all with lower ones */
-    private record First(Deadline at, long lastDeletion) {}
+    private record First(Moment at, long lastDeletion) {}
+
+    /** The cluster's last deletion, as a node lately told it along with its time. */
+    record Heard(long lastDeletion, OptionalLong clusterLead) {}
 
     private @Nullable First first;
     private @Nullable IdgraphException doubt;
@@ -18,7 +22,7 @@ final class Attempts {
     static Attempts shared(List<Attempts> parts) {
         Attempts shared = new Attempts();
         for (Attempts part : parts) {
-            if (part.first != null && (shared.first == null || part.first.at().isBefore(shared.first.at()))) {
+            if (part.first != null && (shared.first == null || part.first.at().monotonic().isBefore(shared.first.at().monotonic()))) {
                 shared.first = part.first;
             }
         }
@@ -39,11 +43,11 @@ final class Attempts {
         return first == null ? null : first.lastDeletion();
     }
 
-    /** The request for an attempt that begins now. {@code heard} is the cluster's last deletion, as a node lately told it. */
-    Request next(Request request, OptionalLong heard) {
+    /** The request for an attempt that begins now. */
+    Request next(Request request, @Nullable Heard heard) {
         Long before = lastDeletion();
-        if (first == null && heard.isPresent()) {
-            first = new First(Deadline.now(), heard.getAsLong());
+        if (first == null && heard != null) {
+            first = new First(Moment.ago(Duration.ZERO, heard.clusterLead()), heard.lastDeletion());
             requestId = request.createsKey() ? UUID.randomUUID().toString() : null;
         }
         Request named = requestId == null ? request : request.withFieldIfAbsent("request_id", requestId);
@@ -59,7 +63,7 @@ final class Attempts {
         if (first == null
                 || deletion == null
                 || deletion.number() <= first.lastDeletion()
-                || !deletion.knownSince().isBefore(first.at())) {
+                || !deletion.knownSince().isSurelyBefore(first.at())) {
             return false;
         }
         first = new First(first.at(), deletion.number());

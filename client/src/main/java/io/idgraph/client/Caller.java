@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import org.jspecify.annotations.Nullable;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
@@ -40,17 +41,24 @@ final class Caller {
 
     private final AtomicReference<Deadline> lastExpiry = new AtomicReference<>(Deadline.in(Duration.ZERO));
 
-    private volatile OptionalLong lastDeletionHeard = OptionalLong.empty();
+    private volatile Attempts.@Nullable Heard lastDeletionHeard;
 
     /** One call, from its first attempt to its last. */
-    private static final class Progress {
+    private final class Progress {
         final Attempts attempts;
+        private final Attempts.@Nullable Heard heardAtStart = lastDeletionHeard;
 
         /** Until when one of them may still take effect. */
         Deadline doubtEnd = Deadline.now();
 
         Progress(Attempts attempts) {
             this.attempts = attempts;
+        }
+
+        /** A node that has yet to hear of the finalized upgrade tells no number, but takes one. */
+        Request next(Request request) {
+            Attempts.Heard heard = lastDeletionHeard;
+            return attempts.next(request, heard == null ? heardAtStart : heard);
         }
     }
 
@@ -113,6 +121,14 @@ final class Caller {
                 : timeOfAnother(router.toAnyNode(), Set.of(), policy.deadline(null))
                         .map(NodeTime::millis)
                         .orElse(millis);
+    }
+
+    /** Whether a retry can be kept from a successor without the ID of its tenant. */
+    boolean numbersDeletions(Router.Way way) {
+        if (lastDeletionHeard == null) {
+            lastDeletionHeard = NodeTime.lastDeletionIn(call(new RoutedCall<>(way, NodeTime.REQUEST, Http.WHOLE, policy.deadline(null), null)));
+        }
+        return lastDeletionHeard != null;
     }
 
     private <T> T repeat(RoutedCall<T> call, Progress progress, Predicate<IdgraphException> endsCall) {
@@ -200,13 +216,13 @@ final class Caller {
             return attemptExpiring(node, call, end, upload, progress);
         }
         return call.request().postsEvents()
-                ? attemptLinks(node, call, end, upload, progress.attempts)
+                ? attemptLinks(node, call, end, upload, progress)
                 : send(node, call.requestUntil(end).takingLonger(upload), call, end);
     }
 
     /** They expire too, but nobody waits for that. A proxy that lets only events through gets them undated. */
     private <T> Http.Answer<T> attemptLinks(
-            URI node, RoutedCall<T> call, Deadline end, Duration upload, Attempts attempts) {
+            URI node, RoutedCall<T> call, Deadline end, Duration upload, Progress progress) {
         if (!clocks.knows(node)) {
             Http.Answer<byte[]> told = askTime(node, end);
             if (told.failure() != null && told.failure().blamesNode()) {
@@ -214,7 +230,7 @@ final class Caller {
             }
             clocks.told(node, told.body() == null ? OptionalLong.empty() : NodeTime.millisIn(told.body()));
         }
-        Request request = attempts.next(call.requestUntil(end).takingLonger(upload), lastDeletionHeard);
+        Request request = progress.next(call.requestUntil(end).takingLonger(upload));
         return send(node, dated(request, clocks.nowAt(node), transferOf(request, end)), call, end);
     }
 
@@ -245,7 +261,7 @@ final class Caller {
             time = timeOfAnother(call.way(), Set.of(first), end).orElse(time);
         }
         Duration transfer = transferOf(call.request(), end);
-        Request undated = progress.attempts.next(call.requestUntil(end).takingLonger(upload), lastDeletionHeard);
+        Request undated = progress.next(call.requestUntil(end).takingLonger(upload));
         Request request = dated(undated, time.millis(), transfer);
         Deadline expiry = Deadline.in(EXPIRY).plus(transfer);
         lastExpiry.accumulateAndGet(expiry, Deadline::orLater);

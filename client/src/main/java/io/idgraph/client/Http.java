@@ -246,8 +246,7 @@ final class Http {
                 ? new IdgraphException.Deletion(
                         error.path("tenant").asText(),
                         error.path("deletion").asLong(),
-                        Deadline.in(
-                                Duration.ofMillis(-error.path("deletion_age_ms").asLong())))
+                        Moment.ago(Duration.ofMillis(error.path("deletion_age_ms").asLong()), Moment.leadOf(NodeTime.numberIn(error, "now"))))
                 : null;
     }
 }

@@ -28,7 +28,7 @@ public final class IdgraphException extends RuntimeException {
     private boolean lacksRoom;
 
     /** The deletion that keeps a retry from a name. It was made by {@code knownSince} at the latest. */
-    record Deletion(String tenant, long number, Deadline knownSince) {}
+    record Deletion(String tenant, long number, Moment knownSince) {}
 
     IdgraphException(int status, String code, String message, @Nullable Throwable cause) {
         this(status, code, message, cause, NO_POSITION, null);

@@ -41,7 +41,7 @@ public final class Keys {
      * The same, for a program that may have to ask again after a crash. With the same arguments and admin key it gets the
      * same key. Retries within one call need no ID.
      *
-     * @param requestId random text of 32 to 128 characters, such as a UUID. Keep it as secret as the key
+     * @param requestId a random UUID, of version 4. Keep it as secret as the key
      */
     public Key create(String scope, String name, String requestId) {
         Map<String, String> fields = Map.of("scope", scope, "name", name, "request_id", requestId);

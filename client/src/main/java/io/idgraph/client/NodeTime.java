@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.util.OptionalLong;
@@ -10,16 +11,17 @@ record NodeTime(URI node, OptionalLong millis) {
 
     /** A node has none until it has reached its peers, or while their clocks disagree. */
     static OptionalLong millisIn(byte[] answer) {
-        return numberIn(answer, "now");
+        return numberIn(Json.read(answer, JsonNode.class), "now");
     }
 
     /** A cluster numbers its deletions once its upgrade from 0.5.1 is finalized. */
-    static OptionalLong lastDeletionIn(byte[] answer) {
-        return numberIn(answer, "last_deletion");
+    static Attempts.@Nullable Heard lastDeletionIn(byte[] answer) {
+        OptionalLong number = numberIn(Json.read(answer, JsonNode.class), "last_deletion");
+        return number.isEmpty() ? null : new Attempts.Heard(number.getAsLong(), Moment.leadOf(millisIn(answer)));
     }
 
-    private static OptionalLong numberIn(byte[] answer, String field) {
-        JsonNode number = Json.read(answer, JsonNode.class).get(field);
+    static OptionalLong numberIn(JsonNode answer, String field) {
+        JsonNode number = answer.get(field);
         return number == null ? OptionalLong.empty() : OptionalLong.of(number.asLong());
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -21,6 +22,8 @@ public record Request(String method, String target, byte[] body, Duration longPo
     private static final Pattern HISTORY = Pattern.compile("/v1/tenants/[^/?]+/(log|changes)(\\?.*)?");
     private static final Pattern EVENTS = Pattern.compile("/v1(/tenants/[^/?]+)?/events(\\?.*)?");
     private static final Pattern POSTED_READ = Pattern.compile("/v1(/tenants/[^/?]+)?/(resolve|changes)(\\?.*)?");
+    private static final Pattern SETTINGS = Pattern.compile("/v1/tenants/[^/?]+(/quota|/keys)?(\\?.*)?");
+    private static final byte[] NO_FIELDS = {'{', '}'};
     private static final Pattern KEYS = Pattern.compile("/v1(/tenants/[^/?]+)?/keys(\\?.*)?");
 
     public static Request get(String... path) {
@@ -79,6 +82,18 @@ public record Request(String method, String target, byte[] body, Duration longPo
     /** Whether it deletes whichever tenant has the name, so that a repeat could delete a second one. */
     boolean deletesByName() {
         return method.equals("DELETE") && target.matches("/v1/tenants/[^/?]+\\?.*") && !target.contains("tenant_id=");
+    }
+
+    /**
+     * Whether it is worth reading the tenant's ID first, where deletions have no numbers. A revocation names its key, a recovery
+     * refuses a tenant that is not set aside, and a restore replaces none.
+     */
+    boolean administersByName() {
+        return deletesByName()
+                || (isAdministrative()
+                        && SETTINGS.matcher(target).matches()
+                        && !target.contains("tenant_id=")
+                        && !Arrays.equals(body, NO_FIELDS));
     }
 
     /** Whether a repeat could reach the next tenant of a name, and does not say itself which one it means. */

@@ -1,5 +1,7 @@
 package io.idgraph.client;
 
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
@@ -70,7 +72,7 @@ public final class Tenant {
      */
     public Tenant pinned() {
         try {
-            return new Tenant(caller, lookups, name, session, currentId());
+            return new Tenant(caller, lookups, name, session, currentId(failure -> false));
         } catch (IdgraphException e) {
             if (e.status() == 403) {
                 return this;
@@ -415,11 +417,27 @@ public final class Tenant {
     }
 
     private Request addressed(Request request) {
-        return request.under(path).with("tenant_id", id);
+        Request named = request.under(path);
+        boolean needsId = id == null && named.administersByName() && !caller.numbersDeletions(way());
+        return named.with("tenant_id", needsId ? idIfReadable() : id);
     }
 
-    private @Nullable String currentId() {
-        return Json.read(exchange(Request.get(), Http.WHOLE), JsonNode.class)
+    /** A tenant that cannot be read can still be created or managed, and be deleted by a single attempt. */
+    private @Nullable String idIfReadable() {
+        Predicate<IdgraphException> mayBeTheTenants = failure ->
+                failure.status() != IdgraphException.NO_ANSWER || failure.getCause() instanceof TimeoutException;
+        try {
+            return currentId(mayBeTheTenants);
+        } catch (IdgraphException e) {
+            if (mayBeTheTenants.test(e)) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    private @Nullable String currentId(Predicate<IdgraphException> endsCall) {
+        return Json.read(caller.call(routed(Request.get(), Http.WHOLE), new Attempts(), endsCall), JsonNode.class)
                 .path("tenant_id")
                 .textValue();
     }

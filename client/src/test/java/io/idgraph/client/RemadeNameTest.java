@@ -1,5 +1,7 @@
 package io.idgraph.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 /** A first attempt leaves doubt, and the name then passes to another tenant. Each case waits for that attempt to expire. */
 @Tag("long")
 class RemadeNameTest {
+    private static final String NUMBERED = "{'last_deletion':5}";
     private static final String DELETED =
             "{\"error\":\"tenant_deleted\",\"tenant\":\"shop\",\"deletion\":9,\"deletion_age_ms\":0}";
 
@@ -25,20 +28,24 @@ class RemadeNameTest {
     private final Tenant shop = client.tenant("shop");
     private final List<String> changed = new CopyOnWriteArrayList<>();
     private volatile Reply description = Reply.ok("{'tenant_id':'first'}");
-    private volatile Reply ownKey = Reply.ok("{'last_deletion':5}");
+    private volatile Reply ownKey = Reply.ok(NUMBERED);
 
     RemadeNameTest() {
         node.behaviour = this::answer;
         node.isAskedTheTime = true;
     }
 
-    @Test
-    void aRepeatedDeletionSparesTheSuccessor() {
+    @ParameterizedTest
+    @ValueSource(strings = {NUMBERED, "{}"})
+    void aRepeatedDeletionSparesTheSuccessor(String told) {
+        ownKey = Reply.ok(told);
+
         failsAndSparesTheSuccessor(410, () -> shop.delete("shop"));
     }
 
     @Test
-    void oneIsNotRepeatedWhereDeletionsHaveNoNumbers() {
+    void oneWithNeitherNumberNorIdIsNotRepeated() {
+        description = Reply.error(503, "set_aside");
         ownKey = Reply.ok("{}");
 
         failsAndSparesTheSuccessor(503, () -> shop.delete("shop"));
@@ -59,19 +66,39 @@ class RemadeNameTest {
         failsAndSparesTheSuccessor(410, () -> shop.pinned().send(List.of(Event.link(1, "cookie:c"))));
     }
 
-    @Test
-    void soDoesAnyPolicy() {
+    @ParameterizedTest
+    @ValueSource(strings = {NUMBERED, "{}"})
+    void soDoesAnyPolicy(String told) {
+        ownKey = Reply.ok(told);
+
         failsAndSparesTheSuccessor(410, () -> shop.expireAfter("cookie", 30, false));
     }
 
-    @Test
-    void andAQuota() {
+    @ParameterizedTest
+    @ValueSource(strings = {NUMBERED, "{}"})
+    void andAQuota(String told) {
+        ownKey = Reply.ok(told);
+
         failsAndSparesTheSuccessor(410, () -> shop.setQuota(new Quota(null, null, 1L)));
     }
 
-    @Test
-    void andANewKey() {
+    @ParameterizedTest
+    @ValueSource(strings = {NUMBERED, "{}"})
+    void andANewKey(String told) {
+        ownKey = Reply.ok(told);
+
         failsAndSparesTheSuccessor(410, () -> shop.keys().create("admin", ""));
+    }
+
+    @Test
+    void evenIfTheNodeAskedHasYetToHearThatDeletionsHaveNumbers() {
+        node.behaviour = call -> {
+            Reply reply = answer(call);
+            ownKey = Reply.ok("{}");
+            return reply;
+        };
+
+        failsAndSparesTheSuccessor(410, () -> shop.setQuota(new Quota(null, null, 1L)));
     }
 
     @Test

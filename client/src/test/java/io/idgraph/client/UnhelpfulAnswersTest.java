@@ -146,9 +146,12 @@ class UnhelpfulAnswersTest {
     @Test
     @Tag("long")
     void norIsAQuotaThatMayHaveBeenSet() {
-        node.behaviour = call -> node.calls.size() == 1
-                ? Reply.error(503, "unavailable")
-                : new Reply(429, "{\"error\":\"overloaded\"}", "100", false);
+        // The first call reads the tenant's ID.
+        node.behaviour = call -> switch (node.calls.size()) {
+            case 1 -> Reply.ok("{}");
+            case 2 -> Reply.error(503, "unavailable");
+            default -> new Reply(429, "{\"error\":\"overloaded\"}", "100", false);
+        };
 
         assertThatThrownBy(() -> node.client().build().tenant("shop").setQuota(new Quota(null, null, 1L)))
                 .isInstanceOfSatisfying(

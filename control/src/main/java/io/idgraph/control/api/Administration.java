@@ -28,12 +28,17 @@ public interface Administration {
     @Nullable
     Long cachedLastDeletion();
 
-    /** The last deletion of this name in this node's copy, if it came after the one with that number. */
-    @Nullable
-    NumberedDeletion cachedDeletionAfter(long number, String name);
+    /** The same for the tenants of one name, or 0. */
+    long cachedLastDeletionOf(String name);
 
-    /** Its age is for how long this node has known of it, by a clock that is never set. */
-    record NumberedDeletion(long number, long ageMillis) {}
+    /**
+     * The longest that this node or a member of the control group has known of that deletion, by clocks that are never set.
+     * Fails unless most members answer.
+     */
+    CompletableFuture<Long> millisSinceDeletion(long number);
+
+    /** Text that no call gives out, and that differs in every other cluster, and after a restore or a loss of this one's catalog. */
+    CompletableFuture<String> keySalt();
 
     /** Those in this node's copy. Call it on the loop, but read the list elsewhere, since that is what takes time. */
     List<TenantEntry> cachedTenants();

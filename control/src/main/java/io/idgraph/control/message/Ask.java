@@ -45,7 +45,9 @@ public enum Ask {
     DECOMMISSION,
     VIEW,
     /** To any node, from level 3: whether it has a vote on the caller's copy being current, and the age of its own lease. */
-    CONFIRM;
+    CONFIRM,
+    /** To any node, from level 3: for how long it has known of the deletion named. */
+    DELETION_AGE;
 
     public Method method() {
         return switch (this) {

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -36,7 +36,7 @@ public final class CatalogCopy {
     private final long activeAtStart;
 
     /** By a deletion's version, when this copy came to have it and all earlier ones. */
-    private final NavigableMap<Long, Long> deletionsKnownAt = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Long> deletionsKnownAt = new TreeMap<>();
 
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
@@ -206,8 +206,8 @@ public final class CatalogCopy {
         Futures.detach(save());
     }
 
-    /** For how long this copy has had the deletion with this version, which is no younger than that. Any thread. */
-    long millisSinceDeletion(long version) {
+    /** For how long this copy has had the deletion with this version, which is no younger than that. */
+    public long millisSinceDeletion(long version) {
         Map.Entry<Long, Long> known = deletionsKnownAt.ceilingEntry(version);
         return known == null ? 0 : loop.millis() - known.getValue();
     }

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import java.util.Collections;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.CensusView;
 import io.idgraph.control.api.ClusterView;
@@ -13,7 +14,6 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
-import io.idgraph.control.catalog.DeletedTenants;
 import io.idgraph.control.catalog.LossRecords;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -49,6 +49,9 @@ public final class LocalAdministration implements Administration {
 
     /** Well within the time for which a survey lets nodes be given orders. */
     private static final long LIFT_MILLIS = 1_000;
+
+    /** How long a silent member holds up the answer about a deletion's age. */
+    private static final long AGE_MILLIS = 1_000;
 
     private static final long VIEW_MILLIS = 2_500;
     private static final long VIEW_KEPT_MILLIS_PER_NODE = 5;
@@ -136,10 +139,34 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
-    public @Nullable NumberedDeletion cachedDeletionAfter(long number, String name) {
-        DeletedTenants deleted = copy.catalog().deleted();
-        long last = deleted.lastVersion() <= number ? 0 : deleted.lastVersionOf(name);
-        return last <= number ? null : new NumberedDeletion(last, copy.millisSinceDeletion(last));
+    public long cachedLastDeletionOf(String name) {
+        return copy.catalog().deleted().lastVersionOf(name);
+    }
+
+    @Override
+    public CompletableFuture<Long> millisSinceDeletion(long number) {
+        long millis = Math.clamp(deadline() - ANSWER_MILLIS - loop.millis(), 1, AGE_MILLIS);
+        List<String> members = directory.nodesOf(ShardEntry.CONTROL_GROUP);
+        List<Long> knownAt = new ArrayList<>();
+        return Futures.allEnded(members.stream()
+                        .map(member -> link.askPeer(member, Ask.DELETION_AGE, out -> out.varint(number), millis)
+                                .thenAccept(reply -> knownAt.add(loop.millis() - reply.varint())))
+                        .toList())
+                .thenApply(_ -> {
+                    if (2 * knownAt.size() <= members.size()) {
+                        throw new ServiceException(
+                                Failure.UNAVAILABLE,
+                                "too few nodes answer to tell whether the tenant was deleted before this call began");
+                    }
+                    return Math.max(copy.millisSinceDeletion(number), loop.millis() - Collections.min(knownAt));
+                });
+    }
+
+    @Override
+    public CompletableFuture<String> keySalt() {
+        CompletableFuture<Void> known =
+                copy.catalog().mark() == 0 ? link.refresh(deadline()) : CompletableFuture.completedFuture(null);
+        return known.thenApply(_ -> clusterId() + " " + copy.catalog().mark() + " " + copy.catalog().lossSeconds());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.BackupService;
@@ -27,8 +28,9 @@ import java.util.regex.Pattern;
 record KeyCalls(Tenants tenants, BackupService backups, Authenticator authenticator, NodeHealth health) {
     private static final int NAME_CHARACTERS_MAX = 100;
 
-    /** Too long to be guessed, if it is random. */
-    private static final Pattern REQUEST_ID = Pattern.compile("[!-~]{32,128}");
+    /** Only the random version. A phrase, or a UUID made of a name or the time, can be guessed. */
+    private static final Pattern REQUEST_ID =
+            Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
 
     List<Route> routes() {
         List<Route> routes = new ArrayList<>(routesAt(Route.TENANT + "/keys", Access.TENANT_ADMIN));
@@ -63,9 +65,17 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
                 body.hasNonNull("request_id") ? body.get("request_id").asText() : null;
         JsonBody.require(
                 requestId == null || REQUEST_ID.matcher(requestId).matches(),
-                "request_id must be 32 to 128 random ASCII characters without spaces, such as a UUID");
+                "request_id must be a random UUID (version 4), as from uuidgen -r");
+        if (requestId == null) {
+            return create(call, authenticator::newKey, scope, name);
+        }
+        return call.inTime(limit -> tenants.administration().within(limit).keySalt())
+                .thenCompose(salt -> create(call, () -> keyFor(call, salt, requestId, scope, name), scope, name));
+    }
+
+    private CompletableFuture<Response> create(Call call, Supplier<String> secret, KeyScope scope, String name) {
         return onLoop(call, administration -> {
-            String key = requestId == null ? authenticator.newKey() : keyFor(call, requestId, scope, name);
+            String key = secret.get();
             return administration
                     .createKey(ownerIn(call), KeyHash.of(key), scope, name)
                     .thenApply(entry -> Response.json(json -> {
@@ -76,12 +86,12 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
         });
     }
 
-    /** A tenant's seed is secret, so an admin whose own key is revoked cannot work this one out. */
-    private String keyFor(Call call, String requestId, KeyScope scope, String name) {
+    /** The salt and a tenant's seed are secret, so an admin whose own key is revoked cannot work this one out. */
+    private String keyFor(Call call, String salt, String requestId, KeyScope scope, String name) {
         TenantEntry tenant = tenants.administration().cachedTenant(ownerIn(call));
         String seed = tenant == null ? "" : Long.toString(tenant.seed());
         return Authenticator.keyFor(
-                call.request(), String.join(" ", requestId, ownerIn(call), seed, scope.name(), name));
+                call.request(), String.join(" ", salt, requestId, ownerIn(call), seed, scope.name(), name));
     }
 
     private CompletableFuture<Response> list(Call call) {
@@ -116,7 +126,7 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
             json.writeStringField("tenant", caller.tenant());
             json.writeStringField("scope", Caller.textOf(caller.scope()));
             json.writeBooleanField("cluster_admin", caller.isClusterAdmin());
-            writeTimeIfAgreed(json);
+            writeTimeIfAgreed(json, health);
             Long lastDeletion = tenants.administration().cachedLastDeletion();
             if (lastDeletion != null) {
                 json.writeNumberField(MeantTenant.LAST_DELETION, lastDeletion);
@@ -125,7 +135,7 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
     }
 
     /** An operator must be able to revoke keys and accept losses while the clocks disagree. */
-    private void writeTimeIfAgreed(JsonGenerator json) throws IOException {
+    static void writeTimeIfAgreed(JsonGenerator json, NodeHealth health) throws IOException {
         long now;
         try {
             now = health.nowMillis();

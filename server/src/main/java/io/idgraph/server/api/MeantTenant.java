@@ -1,8 +1,13 @@
 package io.idgraph.server.api;
 
+import java.util.concurrent.CompletionException;
+import java.io.IOException;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.idgraph.server.http.JsonFields;
+import io.idgraph.rpc.Futures;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
-import io.idgraph.control.api.Administration.NumberedDeletion;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
@@ -19,6 +24,14 @@ record MeantTenant(IdentityService service, Administration administration) {
     static final String PARAMETER = "tenant_id";
     static final String LAST_DELETION = "last_deletion";
 
+    private record LaterDeletion(String name, long number) implements JsonFields {
+        @Override
+        public void write(JsonGenerator json) throws IOException {
+            json.writeStringField("tenant", name);
+            json.writeNumberField("deletion", number);
+        }
+    }
+
     static boolean isStatedBy(Call call) {
         return call.text(PARAMETER) != null;
     }
@@ -28,7 +41,14 @@ record MeantTenant(IdentityService service, Administration administration) {
     }
 
     /** Goes on unless the call states a tenant that does not have the name. This node may be the one that is behind. */
-    CompletableFuture<Response> ifItStands(Call call, Supplier<CompletableFuture<Response>> next) {
+    CompletableFuture<Response> ifItStands(Call call, NodeHealth health, Supplier<CompletableFuture<Response>> next) {
+        return isRetry(call)
+                ? Futures.attempt(() -> ifItStands(call, next))
+                        .exceptionallyCompose(thrown -> failWithAge(call, health, thrown))
+                : ifItStands(call, next);
+    }
+
+    private CompletableFuture<Response> ifItStands(Call call, Supplier<CompletableFuture<Response>> next) {
         if (call.knownTenant() != null) {
             requireNoLaterDeletion(call, call.tenant());
         }
@@ -61,20 +81,31 @@ record MeantTenant(IdentityService service, Administration administration) {
                         > call.number(LAST_DELETION, 0, 0);
     }
 
-    /**
-     * Call it after finding the name's tenant, since only then must this node know of its predecessor's end. The age lets a
-     * client tell that its number was merely out of date. Any thread.
-     */
+    /** Call it after finding the name's tenant, since only then must this node know of its predecessor's end. Any thread. */
     void requireNoLaterDeletion(Call call, String name) {
-        NumberedDeletion later =
-                isRetry(call) ? administration.cachedDeletionAfter(call.number(LAST_DELETION, 0, 0), name) : null;
-        if (later != null) {
-            throw deleted(name).with(json -> {
-                json.writeStringField("tenant", name);
-                json.writeNumberField("deletion", later.number());
-                json.writeNumberField("deletion_age_ms", later.ageMillis());
-            });
+        long last = isRetry(call) ? administration.cachedLastDeletionOf(name) : 0;
+        if (last > 0 && last > call.number(LAST_DELETION, 0, 0)) {
+            throw deleted(name).with(new LaterDeletion(name, last));
         }
+    }
+
+    /**
+     * The age lets a client tell that its number was merely out of date, and the time that its own clocks have stood still.
+     * This node alone may have restarted, or heard late.
+     */
+    private CompletableFuture<Response> failWithAge(Call call, NodeHealth health, Throwable thrown) {
+        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+        if (!(cause instanceof HttpError error && error.details() instanceof LaterDeletion later)) {
+            return CompletableFuture.failedFuture(thrown);
+        }
+        return call.inTime(limit -> administration.within(limit).millisSinceDeletion(later.number()))
+                .thenApply(age -> {
+                    throw deleted(later.name()).with(json -> {
+                        later.write(json);
+                        json.writeNumberField("deletion_age_ms", age);
+                        KeyCalls.writeTimeIfAgreed(json, health);
+                    });
+                });
     }
 
     /** A deletion revokes the keys before it frees the name, so a key that still stands is that of whatever was found. */

@@ -63,6 +63,10 @@ public final class HttpError extends RuntimeException {
         return this;
     }
 
+    public JsonFields details() {
+        return details;
+    }
+
     public int status() {
         return status;
     }

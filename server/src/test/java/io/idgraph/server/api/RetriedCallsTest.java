@@ -1,5 +1,12 @@
 package io.idgraph.server.api;
 
+import io.idgraph.cluster.NodeSettings;
+import io.idgraph.platform.system.ClusterCredentials;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.ValueSource;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -124,6 +131,23 @@ class RetriedCallsTest {
         assertIsUntouched(path);
     }
 
+    /** To the client, the node's clocks have run on for a minute that its own have not. */
+    @ParameterizedTest
+    @MethodSource("changes")
+    void andOneWhoseMachineStoodStillMeanwhile(BiConsumer<IdgraphClient, String> change) {
+        loseAnswerAnd(() -> remake(path));
+        script.add(node -> {
+            var gone = (ObjectNode) node.get().fails(410, "tenant_deleted");
+            for (String field : List.of("deletion_age_ms", "now")) {
+                gone.put(field, gone.required(field).asLong() + 60_000);
+            }
+            return new TestClient.Reply(410, null, gone.toString());
+        });
+
+        assertIsToldOfDeletion(() -> change.accept(client, nameOf(path)));
+        assertIsUntouched(path);
+    }
+
     @ParameterizedTest
     @MethodSource("changes")
     void oneThatBeganAfterTheDeletionIsServedThoughItHadNotHeardOfIt(BiConsumer<IdgraphClient, String> change) {
@@ -237,6 +261,35 @@ class RetriedCallsTest {
 
         remake(path);
         assertThat(tenant.keys().create("read", "", id).key()).isNotEqualTo(made.key());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "the-production-key-of-our-deploy-script",
+                "00000000-0000-0000-0000-000000000000",
+                "2ed6657d-e927-568b-95e1-2665a8aea6a2",
+                "c232ab00-9414-11ec-b3c8-9f6bdeced846"
+            })
+    void aRequestIdThatIsNotRandomIsRefused(String id) {
+        admin.post("/v1/keys", "{scope:'read',request_id:'" + id + "'}").fails(400, "malformed");
+    }
+
+    @Test
+    void theAdminKeyAndARequestIdDoNotGiveAwayAKeyForEveryTenant(@TempDir Path twin) throws IOException {
+        String body = "{scope:'read',request_id:'" + UUID.randomUUID() + "'}";
+        String made = admin.post("/v1/keys", body).ok().get("key").asText();
+        Files.createDirectory(twin.resolve("cluster"));
+        ClusterCredentials.create(twin.resolve("cluster"));
+        Files.writeString(twin.resolve("cluster/admin.key"), admin.key() + "\n");
+
+        try (var other = new TestCluster(twin.resolve("cluster"), NodeSettings.defaults())) {
+            JsonNode there = other.client(admin.key()).post("/v1/keys", body).ok();
+            assertThat(there.get("key").asText()).isNotEqualTo(made);
+        }
+        String keyId = admin.post("/v1/keys", body).ok().get("key_id").asText();
+        admin.send("DELETE", "/v1/keys/" + keyId, "{}").ok();
+        assertThat(cluster.client(made).get(path).status()).isEqualTo(401);
     }
 
     @Test

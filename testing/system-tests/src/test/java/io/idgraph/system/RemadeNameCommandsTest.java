@@ -1,5 +1,8 @@
 package io.idgraph.system;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.Arguments;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,23 +14,27 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command's first attempt is told to wait, and the name meanwhile passes to another tenant. */
 class RemadeNameCommandsTest {
     private volatile String tenantId = "first";
     private volatile boolean hasReachedSuccessor;
+    private volatile boolean hasNumbers;
+
+    static Stream<Arguments> commands() {
+        return Stream.of(
+                        "erase -t shop login:ada",
+                        "block -t shop cookie:c1",
+                        "keys create -t shop --scope admin",
+                        "tenant quota shop --identifiers 1",
+                        "tenant create shop --expire-after-days cookie=30")
+                .flatMap(command -> Stream.of(Arguments.of(command, true), Arguments.of(command, false)));
+    }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "erase -t shop login:ada",
-                "block -t shop cookie:c1",
-                "keys create -t shop --scope admin",
-                "tenant quota shop --identifiers 1",
-                "tenant create shop --expire-after-days cookie=30"
-            })
-    void itsRepeatSparesTheSuccessor(String command) throws IOException {
+    @MethodSource("commands")
+    void itsRepeatSparesTheSuccessor(String command, boolean numbersDeletions) throws IOException {
+        hasNumbers = numbersDeletions;
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", this::answer);
         node.start();
@@ -44,11 +51,8 @@ class RemadeNameCommandsTest {
 
     private void answer(HttpExchange exchange) throws IOException {
         if (exchange.getRequestMethod().equals("GET")) {
-            reply(
-                    exchange,
-                    200,
-                    "{'now':1767225600000,'tenant_id':'%s','last_deletion':%d}"
-                            .formatted(tenantId, tenantId.equals("first") ? 5 : 9));
+            String number = hasNumbers ? ",'last_deletion':" + (tenantId.equals("first") ? 5 : 9) : "";
+            reply(exchange, 200, "{'now':1767225600000,'tenant_id':'" + tenantId + "'" + number + "}");
         } else if (tenantId.equals("first")) {
             tenantId = "second";
             reply(exchange, 429, "{'error':'overloaded','message':'wait'}");
