@@ -17,8 +17,8 @@ time, gives the highest as `last_deletion`. A retry passes the number that the c
 410 if the name's own is higher. A first attempt passes nothing.
 
 The client's number can be out of date, since links use a reading for 5 seconds and a node may be behind. So the 410
-says for how long that node has known of the deletion, by its monotonic clock. If that is longer than the call has
-lasted by the client's, the deletion came first. The client then takes its number and goes on. Delays on the way only
+says for how long the cluster has known of the deletion, by its nodes' monotonic clocks. If that is longer than the call
+has lasted by all the client's clocks, the deletion came first. The client then takes its number and goes on. Delays on the way only
 make a deletion look younger, so they never let a retry through.
 
 | Cost | |
@@ -46,15 +46,14 @@ These were reasoned through, not built.
 - **Dating creations too.** A name changes hands only through a deletion. A recovery keeps the tenant.
 - **A result for each tenant in place of one 410.** It needs the number and age in each result, and a caller of the plain
   API could overlook it.
-- **Keeping the read of the ID for clusters at level 2.** It is a second mechanism in two clients, for the hours of an
-  upgrade. There a deletion in doubt is still not repeated, and the commands that send events still pin their tenant.
+
+The first version also dropped the read of the ID at level 2, and trusted one node's age and one client's clock.
+[A review](review-0.6.0-retries.md) changed all three.
 
 ## What remains
 
-- A node that restarts, or hears of a deletion late, understates its age. If the client's number is out of date too, a
-  call that began after the deletion can get 410 on a retry. The node cannot tell that from a deletion after the first
-  attempt, and the error is explicit.
-- A client whose monotonic clock stops, as in a suspend, understates its call's age, and can pass a deletion from that time.
+- If all members of the control group restart between a first attempt and its retry, they understate the age. If the
+  client's number is out of date too, a sound call gets 410. The review has the two histories.
 - A program that starts again makes new first attempts. So does a Kafka source, with the records that it had not committed.
 
 ## Keys
@@ -63,10 +62,9 @@ A repeated creation left a spare key. The plan was to store a request ID with ea
 first. But the first attempt can reach the control leader after the repeat, and would then revoke the key that the
 caller holds, so attempts would need an order too.
 
-A node now derives the key from `request_id`, by an HMAC under the caller's own key, with the tenant's secret seed, the
-scope and the name. Every attempt makes the same key on any node, and the catalog already ignored a key that it has or
-has revoked. Nothing is stored, and no format changes. The ID is in the body, since proxies log URLs. A key for every
-tenant has no seed, so a former admin key and the ID together give it, which is why the ID must be long and secret.
+A node now derives the key from `request_id`, by an HMAC under the caller's own key, with a secret of the cluster, the
+tenant's seed, the scope and the name. Every attempt makes the same key on any node, and the catalog already ignored a key that it has or
+has revoked. Nothing is stored, and no format changes. The ID is in the body, since proxies log URLs.
 
 ## Tests
 

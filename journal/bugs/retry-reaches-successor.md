@@ -9,5 +9,5 @@
 - **Cost:** one read for each such call. For a stalled tenant that delays a deletion, quota or key by 7 seconds.
 - **Rejected:** insisting on the ID for every call, since a stalled tenant must stay manageable. Not repeating a call without an ID would fail a creation whenever a cluster is starting.
 - **That left** those calls when the ID cannot be read, and batches of events. A read for each batch would cost too much, `/v1/events` takes no IDs, and a pinned Kafka source would go on into the successor at its next start.
-- **Later:** [numbered deletions](../retries-and-names.md) closed those, and replaced the read.
+- **Later:** [numbered deletions](../retries-and-names.md) closed those, and replaced the read from level 3 on.
 - **Tests:** `RemadeNameTest`, `RemadeNameCommandsTest` and `test_remade_name.py`. The cases of the second fix fail without it.

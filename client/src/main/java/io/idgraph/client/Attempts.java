@@ -22,7 +22,12 @@ final class Attempts {
     static Attempts shared(List<Attempts> parts) {
         Attempts shared = new Attempts();
         for (Attempts part : parts) {
-            if (part.first != null && (shared.first == null || part.first.at().monotonic().isBefore(shared.first.at().monotonic()))) {
+            if (part.first != null
+                    && (shared.first == null
+                            || part.first
+                                    .at()
+                                    .monotonic()
+                                    .isBefore(shared.first.at().monotonic()))) {
                 shared.first = part.first;
             }
         }

@@ -1,6 +1,5 @@
 package io.idgraph.client;
 
-import org.jspecify.annotations.Nullable;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
 final class Caller {
@@ -126,7 +126,8 @@ final class Caller {
     /** Whether a retry can be kept from a successor without the ID of its tenant. */
     boolean numbersDeletions(Router.Way way) {
         if (lastDeletionHeard == null) {
-            lastDeletionHeard = NodeTime.lastDeletionIn(call(new RoutedCall<>(way, NodeTime.REQUEST, Http.WHOLE, policy.deadline(null), null)));
+            lastDeletionHeard = NodeTime.lastDeletionIn(
+                    call(new RoutedCall<>(way, NodeTime.REQUEST, Http.WHOLE, policy.deadline(null), null)));
         }
         return lastDeletionHeard != null;
     }

@@ -246,7 +246,9 @@ final class Http {
                 ? new IdgraphException.Deletion(
                         error.path("tenant").asText(),
                         error.path("deletion").asLong(),
-                        Moment.ago(Duration.ofMillis(error.path("deletion_age_ms").asLong()), Moment.leadOf(NodeTime.numberIn(error, "now"))))
+                        Moment.ago(
+                                Duration.ofMillis(error.path("deletion_age_ms").asLong()),
+                                Moment.leadOf(NodeTime.numberIn(error, "now"))))
                 : null;
     }
 }

@@ -1,9 +1,9 @@
 package io.idgraph.client;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's time in epoch milliseconds, and the node that gave it. */
 record NodeTime(URI node, OptionalLong millis) {

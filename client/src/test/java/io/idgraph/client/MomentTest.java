@@ -20,7 +20,9 @@ class MomentTest {
         "while the whole machine stood still, -30, -30, 60, false"
     })
     void aDeletionIsEarlierOnlyByAllClocks(String story, long monotonic, long wall, long gain, boolean isBefore) {
-        assertThat(at(monotonic, wall, gain).isSurelyBefore(at(0, 0, 0))).as(story).isEqualTo(isBefore);
+        assertThat(at(monotonic, wall, gain).isSurelyBefore(at(0, 0, 0)))
+                .as(story)
+                .isEqualTo(isBefore);
     }
 
     private static Moment at(long monotonic, long wall, long lead) {

@@ -301,9 +301,10 @@ public final class Control {
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
             case CONFIRM -> CompletableFuture.completedFuture(lease.answer(knownVersion));
             case DELETION_AGE ->
-                CompletableFuture.completedFuture(
-                        Update.write(copy.catalog(), Math.min(knownVersion, copy.catalog().version()))
-                                .varint(copy.millisSinceDeletion(in.varint())));
+                CompletableFuture.completedFuture(Update.write(
+                                copy.catalog(),
+                                Math.min(knownVersion, copy.catalog().version()))
+                        .varint(copy.millisSinceDeletion(in.varint())));
             case PIECE -> CompletableFuture.completedFuture(link.piece(copy.catalog(), knownVersion, in));
             case LEADERS_PIECE ->
                 CompletableFuture.completedFuture(link.piece(requireLeading().catalog(), knownVersion, in));

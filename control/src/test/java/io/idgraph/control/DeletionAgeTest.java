@@ -90,6 +90,9 @@ class DeletionAgeTest extends MarkedNodesFixture {
     }
 
     private String outsider() {
-        return NODES.stream().filter(node -> !members().contains(node)).findFirst().orElseThrow();
+        return NODES.stream()
+                .filter(node -> !members().contains(node))
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -73,7 +73,8 @@ public final class KeysCommand {
         @Option(
                 names = "--request-id",
                 paramLabel = "UUID",
-                description = "Random (uuidgen -r) and secret. With the same one, the same command gives the same key again.")
+                description =
+                        "Random (uuidgen -r) and secret. With the same one, the same command gives the same key again.")
         private @Nullable String requestId;
 
         @Override

@@ -1,6 +1,5 @@
 package io.idgraph.control.node;
 
-import java.util.Collections;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.CensusView;
 import io.idgraph.control.api.ClusterView;
@@ -28,6 +27,7 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -166,7 +166,8 @@ public final class LocalAdministration implements Administration {
     public CompletableFuture<String> keySalt() {
         CompletableFuture<Void> known =
                 copy.catalog().mark() == 0 ? link.refresh(deadline()) : CompletableFuture.completedFuture(null);
-        return known.thenApply(_ -> clusterId() + " " + copy.catalog().mark() + " " + copy.catalog().lossSeconds());
+        return known.thenApply(_ ->
+                clusterId() + " " + copy.catalog().mark() + " " + copy.catalog().lossSeconds());
     }
 
     @Override

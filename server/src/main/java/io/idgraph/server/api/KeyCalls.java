@@ -1,6 +1,5 @@
 package io.idgraph.server.api;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.BackupService;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Makes, lists and revokes keys: a tenant's own under its path, and those for every tenant under {@code /v1}. */

@@ -1,18 +1,18 @@
 package io.idgraph.server.api;
 
-import java.util.concurrent.CompletionException;
-import java.io.IOException;
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.idgraph.server.http.JsonFields;
-import io.idgraph.rpc.Futures;
-import io.idgraph.control.api.NodeHealth;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,16 +1,10 @@
 package io.idgraph.server.api;
 
-import io.idgraph.cluster.NodeSettings;
-import io.idgraph.platform.system.ClusterCredentials;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.idgraph.client.Event;
@@ -21,6 +15,8 @@ import io.idgraph.client.MultiTenantWriter;
 import io.idgraph.client.Quota;
 import io.idgraph.client.Result;
 import io.idgraph.client.Tenant;
+import io.idgraph.cluster.NodeSettings;
+import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
 import java.io.IOException;
@@ -29,6 +25,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -44,8 +42,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client against real nodes, through a proxy that sends each request to the next node, and can lose an answer. */
 @ExtendWith(TestCluster.Shared.class)
