@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
-import io.idgraph.control.catalog.SkippedVersions;
+import io.idgraph.control.api.SkippedVersions;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.idgraph.control.api;
 
-import io.idgraph.control.catalog.SkippedVersions;
 import io.idgraph.rpc.TimeLimit;
 import java.util.Collection;
 import java.util.List;

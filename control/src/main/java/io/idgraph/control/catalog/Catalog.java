@@ -4,6 +4,7 @@ import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.SkippedVersions;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.NodeEntry.Standing;
 import io.idgraph.platform.LoopIds;
@@ -50,7 +51,7 @@ public final class Catalog {
     final NavigableSet<String> unconfirmedLeavers = new TreeSet<>();
     final NavigableSet<Integer> shardsGivenUp = new TreeSet<>();
     private final SettingDates settingDates = new SettingDates();
-    final SkippedVersions skipped = new SkippedVersions();
+    SkippedVersions skipped = SkippedVersions.NONE;
     private final RecentChanges recent = new RecentChanges();
     BackupSetting backup = BackupSetting.NONE;
     int storedFormat = CatalogFormat.FORMAT;
@@ -109,7 +110,7 @@ public final class Catalog {
 
     /** A copy. */
     public SkippedVersions skippedVersions() {
-        return skipped.copy();
+        return skipped;
     }
 
     /** See {@link Change.Marked}. It is 0 before that. */
@@ -421,7 +422,7 @@ public final class Catalog {
         }
 
         recent.add(version, change);
-        skipped.add(version, change.versionAfter(version));
+        skipped = skipped.withLeap(version, change.versionAfter(version));
         version = change.versionAfter(version);
         image = null;
         if (change.mayAffectLayout()) {
@@ -436,7 +437,7 @@ public final class Catalog {
         // Before the leap, since the first level would not note the version that the census needs.
         level = Math.max(level, Levels.SECOND);
         apply(Leaps.pastLoss(version, seconds, random));
-        skipped.clear();
+        skipped = SkippedVersions.NONE;
         if (isOfFirstLevel) {
             recent.clear(); // No change tells of the level, so copies must take the whole.
         }

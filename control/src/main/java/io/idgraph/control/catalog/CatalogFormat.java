@@ -2,6 +2,7 @@ package io.idgraph.control.catalog;
 
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.Feature;
+import io.idgraph.control.api.SkippedVersions;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -45,7 +46,7 @@ final class CatalogFormat {
         }
         if (catalog.storedFormat > 3) {
             catalog.mark = in.i64();
-            catalog.skipped.restore(in);
+            catalog.skipped = SkippedVersions.read(in);
         }
         if (catalog.storedFormat > 2) {
             int flags = in.u8();
