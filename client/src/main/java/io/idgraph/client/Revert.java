@@ -227,7 +227,7 @@ public final class Revert {
     private Revert read(RangeReader reader) {
         reader.read(range, entry -> take(entry, true), entry -> take(entry, false));
         if (entries > 0) {
-            reader.after(readThrough).forEach(entry -> take(entry, false));
+            reader.readRest(range, readThrough, entry -> take(entry, false));
         }
         addLaterBlocks();
         return this;

@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeReaderTest {
     private static final long KEPT_FROM = 1_000;
     private static final long END = 100_000_000;
+    private static final long HOUR = 3_600_000;
 
     private long entriesRead;
 
@@ -30,6 +33,37 @@ class RangeReaderTest {
                 .hasMessageContaining("not kept whole");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR, HOUR})
+    void aRangeOfTimesIsNotPlannedAroundAnEntryFromAWrongClock(long error) {
+        var range = new LogRange(10 * HOUR, 10 * HOUR + 10, true, null);
+        assertThat(plan(range, 10 * HOUR, 10 * HOUR + 1, 10 * HOUR + 2).entries())
+                .isEqualTo(3);
+        assertThatThrownBy(() -> plan(range, 10 * HOUR, 10 * HOUR + 1 + error, 10 * HOUR + 2))
+                .hasMessageContaining("Give the range as positions");
+    }
+
+    @Test
+    void wrongClocksLongAfterTheRangeDoNotMatter() {
+        var range = new LogRange(10 * HOUR, 10 * HOUR + 10, true, null);
+        assertThat(plan(range, 10 * HOUR, 12 * HOUR, 20 * HOUR, HOUR, 13 * HOUR).entries())
+                .isEqualTo(1);
+    }
+
+    private static Revert plan(LogRange range, long... times) {
+        return Revert.plan(
+                range,
+                (after, limit) -> LongStream.rangeClosed(after + 1, times.length)
+                        .mapToObj(at -> entry(at, times[(int) at - 1]))
+                        .toList(),
+                1,
+                times.length);
+    }
+
+    private static LogEntry entry(long at, long time) {
+        return new LogEntry(at, "link", null, 1L, List.of(), time, "k", List.of(), List.of(), List.of(), List.of());
+    }
+
     private List<Long> read(LogRange range) {
         List<Long> found = new ArrayList<>();
         new RangeReader(this::page, KEPT_FROM, END).read(range, entry -> found.add(entry.position()));
@@ -39,8 +73,7 @@ class RangeReaderTest {
     private List<LogEntry> page(long after, int limit) {
         entriesRead += limit;
         return LongStream.rangeClosed(after + 1, Math.min(END, after + limit))
-                .mapToObj(at -> new LogEntry(
-                        at, "link", null, 1L, List.of(), timeOf(at), "k", List.of(), List.of(), List.of(), List.of()))
+                .mapToObj(at -> entry(at, timeOf(at)))
                 .toList();
     }
 
