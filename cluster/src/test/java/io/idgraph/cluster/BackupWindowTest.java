@@ -8,6 +8,7 @@ import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.logarchive.ArchivedLog;
 import io.idgraph.cluster.logarchive.LogObjectName;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.snapshot.SnapshotManifest;
@@ -147,18 +148,32 @@ class BackupWindowTest extends BackupFixture {
         }
         long tooOld = oldest - Duration.ofMinutes(90).toMillis();
         for (int shard : await(LogObjectName.shards(archive, id))) {
-            // An object that waited out an outage follows a snapshot which is dated long after it.
-            long firstNeeded = unneeded.stream()
-                    .mapToLong(log -> log.objectsOf(shard))
-                    .min()
-                    .orElseThrow();
             List<LogObjectName> names = await(LogObjectName.list(archive, id, shard));
-            long keptFrom = names.stream()
-                    .filter(name -> name.sequence() == firstNeeded)
-                    .mapToLong(LogObjectName::millis)
-                    .reduce(tooOld, Math::min);
-            assertThat(names).noneMatch(name -> name.millis() < keptFrom);
+            List<LogObjectName> old =
+                    names.stream().filter(name -> name.millis() < tooOld).toList();
+            if (!old.isEmpty()) {
+                assertIsOneUncountedUpload(old, names, oldest, unneeded);
+            }
         }
+    }
+
+    /**
+     * If the clocks jump between an upload and its count, the next snapshot needs that number. Only a shard's last upload
+     * before the snapshot can be such a one, whatever the manifests say.
+     */
+    private void assertIsOneUncountedUpload(
+            List<LogObjectName> old, List<LogObjectName> ofShard, long snapshotMillis, List<LogExtent> unneeded) {
+        long last = LogObjectName.countOf(ofShard.stream()
+                        .filter(name -> name.millis() < snapshotMillis)
+                        .toList())
+                - 1;
+        assertThat(unneeded).anyMatch(log -> log.objectsOf(old.getFirst().shard()) == last);
+        assertThat(old).anyMatch(name -> name.sequence() == last);
+        assertThat(old).filteredOn(name -> name.sequence() != last).allSatisfy(keeperOfNumber -> {
+            assertThat(keeperOfNumber.sequence()).isEqualTo(last - 1);
+            assertThat(await(ArchivedLog.lastPositions(archive, keeperOfNumber)))
+                    .isEmpty();
+        });
     }
 
     private void injectAFault(Random random, TenantEntry tenant) {
