@@ -24,7 +24,7 @@ interface BlockingStore {
 
     boolean publish(Draft draft, byte[] bytes, Runnable onProgress) throws StoreException;
 
-    List<Draft> drafts(String folder) throws StoreException;
+    List<Draft> drafts(String folder, Runnable onProgress) throws StoreException;
 
     void abort(Draft draft) throws StoreException;
 }

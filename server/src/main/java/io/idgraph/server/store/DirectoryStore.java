@@ -77,7 +77,7 @@ record DirectoryStore(Path root) implements BlockingStore {
     }
 
     @Override
-    public List<Draft> drafts(String folder) throws StoreException {
+    public List<Draft> drafts(String folder, Runnable onProgress) throws StoreException {
         return filesIn(folder).stream()
                 .map(file -> OPEN_DRAFT.matcher(file.getFileName().toString()))
                 .filter(Matcher::matches)

@@ -151,14 +151,24 @@ final class S3Store implements BlockingStore {
                             .createMultipartUpload(begin -> begin.bucket(bucket).key(prefix + name))
                             .uploadId());
         } catch (SdkException | UncheckedIOException e) {
-            if (e instanceof S3Exception refusal && UNSUPPORTED.contains(refusal.statusCode())) {
-                lacksMultipart = true;
+            noteIfUnsupported(e);
+            if (lacksMultipart) {
                 return new Draft(name, NO_UPLOAD);
             }
             throw explain(e);
         }
-        create(markerOf(draft), (name + " " + draft.id()).getBytes(StandardCharsets.UTF_8), () -> {});
-        return draft;
+        try {
+            create(markerOf(draft), (name + " " + draft.id()).getBytes(StandardCharsets.UTF_8), () -> {});
+            return draft;
+        } catch (StoreException failure) {
+            // No pruner would find it, and a full bucket would get another with each retry.
+            try {
+                abort(draft);
+            } catch (StoreException also) {
+                failure.addSuppressed(also);
+            }
+            throw failure;
+        }
     }
 
     @Override
@@ -180,9 +190,10 @@ final class S3Store implements BlockingStore {
     }
 
     @Override
-    public List<Draft> drafts(String folder) throws StoreException {
+    public List<Draft> drafts(String folder, Runnable onProgress) throws StoreException {
         List<Draft> drafts = new ArrayList<>();
         for (String marker : list(folder + DRAFTS)) {
+            onProgress.run();
             try {
                 String[] fields =
                         new String(get(folder + DRAFTS + marker, () -> {}), StandardCharsets.UTF_8).split(" ", 2);
@@ -243,7 +254,15 @@ final class S3Store implements BlockingStore {
             if (hasStatus(e, PRECONDITION_FAILED)) {
                 return false;
             }
+            noteIfUnsupported(e);
             throw hasStatus(e, NOT_FOUND) ? draft.aborted() : explain(e);
+        }
+    }
+
+    /** A service may begin multipart uploads, and yet lack the condition on their completion. */
+    private void noteIfUnsupported(RuntimeException e) {
+        if (e instanceof S3Exception refusal && UNSUPPORTED.contains(refusal.statusCode())) {
+            lacksMultipart = true;
         }
     }
 

@@ -84,7 +84,7 @@ final class ThreadedStore implements ObjectStore {
 
     @Override
     public CompletableFuture<List<Draft>> drafts(String folder) {
-        return run(folder, _ -> store.drafts(folder));
+        return run(folder, onProgress -> store.drafts(folder, onProgress));
     }
 
     @Override

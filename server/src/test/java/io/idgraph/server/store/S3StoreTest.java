@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -167,6 +168,51 @@ class S3StoreTest {
     }
 
     @Test
+    void soDoesOneThatCannotCompleteThemOnACondition() throws IOException {
+        List<String> calls = serveUploads(Map.of("complete", 501));
+        S3Store store = store(Map.of());
+
+        assertThatThrownBy(() -> store.publish(store.open("object/1"), new byte[1], () -> {}))
+                .isInstanceOf(StoreException.class);
+        calls.clear();
+
+        assertThat(store.publish(store.open("object/2"), new byte[1], () -> {})).isTrue();
+        assertThat(calls).containsExactly("PUT");
+    }
+
+    @Test
+    void aFullBucketIsLeftNoUploadThatAPrunerCannotFind() {
+        List<String> calls = serveUploads(Map.of("PUT", 507));
+
+        assertThatThrownBy(() -> store(Map.of()).open("object/1"))
+                .isInstanceOfSatisfying(
+                        StoreException.class,
+                        failure -> assertThat(failure.kind()).isEqualTo(StoreException.Kind.FULL));
+
+        assertThat(calls).containsSubsequence("begin", "abort");
+    }
+
+    /** A bucket that refuses deletes gets one for each object. */
+    @Test
+    @Tag("long")
+    void aListingOfManyDraftsMayOutlastTheTimeout() throws IOException {
+        String listing = IntStream.range(0, 30)
+                .mapToObj("<Contents><Key>object/drafts/%d</Key></Contents>"::formatted)
+                .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>"));
+        server.createContext("/bucket", exchange -> answer(exchange, 200, listing));
+        serve(exchange -> {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS / 20));
+            answer(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+        });
+        ObjectStore store = threaded();
+
+        assertThat(CompletableFuture.supplyAsync(() -> store.drafts("object/"), loop)
+                        .thenCompose(call -> call)
+                        .join())
+                .isEmpty();
+    }
+
+    @Test
     void aBundleOfAuthoritiesThatCannotBeReadIsNamed() {
         assertThatThrownBy(() -> store(Map.of("AWS_CA_BUNDLE", "/no/such/file")).create("quick", new byte[1], () -> {}))
                 .hasMessageContaining("AWS_CA_BUNDLE");
@@ -285,6 +331,27 @@ class S3StoreTest {
 
     private void serve(HttpHandler handler) {
         server.createContext("/bucket/object", handler);
+    }
+
+    /** Lists the calls, and refuses some. Those of a multipart upload go by their step, and the others by their method. */
+    private List<String> serveUploads(Map<String, Integer> refusals) {
+        Map<String, String> steps = Map.of("POST", "complete", "PUT", "part", "DELETE", "abort");
+        List<String> calls = new CopyOnWriteArrayList<>();
+        serve(exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            String query = String.valueOf(exchange.getRequestURI().getQuery());
+            String method = exchange.getRequestMethod();
+            String call = query.contains("uploadId") ? steps.get(method) : method.replace("POST", "begin");
+            calls.add(call);
+            if (refusals.containsKey(call)) {
+                answer(exchange, refusals.get(call), "<Error><Code>Refused</Code></Error>");
+            } else if (method.equals("POST")) {
+                answer(exchange, 200, "<Result><UploadId>1</UploadId></Result>");
+            } else {
+                accept(exchange);
+            }
+        });
+        return calls;
     }
 
     private static void accept(HttpExchange exchange) throws IOException {
