@@ -71,7 +71,7 @@ public final class History {
         return count == 0 || count == COUNT_MAX ? history : withPartners(history, kind, -1);
     }
 
-    /** A login's match is the first email that shared its profile, and the reverse. */
+    /** A login's match is the first email that shared its profile, and the reverse. A phone's is a login that named it. */
     public static boolean hasMatch(long history) {
         return matchIn(history) != 0;
     }
@@ -80,9 +80,13 @@ public final class History {
         return matchIn(history) == age + 1;
     }
 
-    /** A match never changes, so this leaves one alone. */
+    /** The first match stays, so this leaves one alone. */
     public static long withMatch(long history, long age) {
         return hasMatch(history) ? history : history | (age + 1) << MATCH_SHIFT;
+    }
+
+    public static long withoutMatch(long history, long age) {
+        return isMatchOf(history, age) ? history ^ (age + 1) << MATCH_SHIFT : history;
     }
 
     /** A match is about as old as its member, so the difference is stored. */

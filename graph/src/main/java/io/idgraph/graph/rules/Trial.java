@@ -190,7 +190,7 @@ public record Trial(Limits limits, Claim claim, Party first, Party second, boole
         }
         // She may have named the very phone that her email or card brings, and seen it held as shared.
         boolean mayBeThis =
-                other.kind() == Kind.PHONE ? isDirect : other.phone().everPaired(Kind.LOGIN) > 0;
+                other.kind() == Kind.PHONE ? isDirect : other.phone().isMatchedWith(own.person());
         return own.person().everPaired(Kind.PHONE) > (mayBeThis ? 1 : 0);
     }
 

@@ -45,12 +45,23 @@ final class Watch {
         boolean doubted = mayBeAGifts(claim);
         count(a, b.kind, isFirst, doubted);
         count(b, a.kind, isFirst, doubted);
+        // A login only counts its phones, so the phone remembers who named it.
+        if (isFirst && isLoginAndPhone(a, b)) {
+            b.profile().setHistory(b.member, History.withMatch(b.history(), a.age()));
+        }
     }
 
     /** Call after a standing pair has been reverted. A contest is not taken back. */
     void uncountPartners(End a, End b) {
         uncount(a, b.kind);
         uncount(b, a.kind);
+        if (isLoginAndPhone(a, b)) {
+            b.profile().setHistory(b.member, History.withoutMatch(b.history(), a.age()));
+        }
+    }
+
+    private boolean isLoginAndPhone(End a, End b) {
+        return a.kind == Kind.LOGIN && b.kind == Kind.PHONE && home.edition().isAtLeast(Edition.SIXTH);
     }
 
     /** Call after a pair has been linked or held for the first time ever. */

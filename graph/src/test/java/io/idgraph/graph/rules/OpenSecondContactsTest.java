@@ -106,9 +106,15 @@ class OpenSecondContactsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a login counts its phones, and does not list them", withExceptions = AssertionError.class)
     void norOneThatAThirdLoginHasNamed() {
         tenant.apply(link(NOW, "login:cy", "phone:+14155550103"), link(NOW, "login:cy", RECIPIENTS_PHONE));
+
+        checkCardWithRecipientsPhone();
+    }
+
+    @Test
+    void norOneThatSheHadNamedInARevertedLink() {
+        tenant.apply(link(NOW - 2, ADA, RECIPIENTS_PHONE), event(Op.UNLINK, "revert-new-1", NOW - 1, ADA, RECIPIENTS_PHONE));
 
         checkCardWithRecipientsPhone();
     }

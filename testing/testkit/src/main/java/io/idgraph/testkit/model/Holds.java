@@ -101,7 +101,7 @@ record Holds(Policy policy) {
         return far.profile.all.stream()
                 .filter(member -> kind.equals("phone") && member.is(kind))
                 .min(Member.OLDEST_FIRST)
-                .map(phone -> Math.min(1, phone.everPairedWith("login")))
+                .map(phone -> Objects.equals(phone.namedBy, end.profile.oldestLogin) ? 1 : 0)
                 .orElse(0);
     }
 

@@ -58,6 +58,10 @@ final class Member {
     boolean contested;
     boolean heldAsAFirstPhone;
 
+    /** For a phone, the first login that named it, unless that pair was reverted. */
+    @Nullable
+    Member namedBy;
+
     private boolean distrustsMatch;
 
     private final Map<String, Integer> everPaired = HashMap.newHashMap(1);
@@ -97,10 +101,16 @@ final class Member {
 
     void countPartner(Member partner) {
         everPaired.merge(partner.kind, 1, Integer::sum);
+        if (namedBy == null && is("phone") && partner.is("login")) {
+            namedBy = partner;
+        }
     }
 
     void uncountPartner(Member partner) {
         everPaired.computeIfPresent(partner.kind, (_, count) -> count == 0 || count >= COUNTLESS ? count : count - 1);
+        if (partner.equals(namedBy)) {
+            namedBy = null;
+        }
     }
 
     void distrustMatch() {
