@@ -187,6 +187,10 @@ final class KnownColumns {
         if (fold(name).matches("(context)?traits(email|phone)") && all.contains("groupid")) {
             return "stands beside a group's ID, so it may be the company's, as in Jitsu's tables";
         }
+        // Only Jitsu's SDK sends that field.
+        if (fold(name).matches("(context)?traits(email|phone)") && all.contains("contextlibraryenv")) {
+            return "may be the company's, since Jitsu's SDK mixes a group's traits with the person's";
+        }
         if ("phone".equals(typeOf(name)) && !isMobile(name) && names.stream().anyMatch(KnownColumns::isMobile)) {
             return "stands beside a column of mobiles, so it may be a whole office's number";
         }

@@ -274,6 +274,8 @@ class MisleadingFilesTest {
     void traitsBesideAGroupsIdMayBeTheCompanys(String column) throws IOException {
         assertThatThrownBy(() -> csv("user_id,group_id," + column + "\nada,co-77,\n"))
                 .hasMessageContainingAll("the company's", "--ignore '" + column + "'");
+        assertThatThrownBy(() -> csv("user_id,context_library_env," + column + "\nada,browser,\n"))
+                .hasMessageContainingAll("the company's", "--ignore '" + column + "'");
         assertThat(csv("user_id,context_group_id," + column + "\nada,co-77,\n").next())
                 .isInstanceOf(Row.Link.class);
     }

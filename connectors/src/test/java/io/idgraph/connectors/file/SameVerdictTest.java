@@ -116,6 +116,7 @@ class SameVerdictTest {
                 "{'type':'group','userId':'known%2$d','traits':{'email':'firm%1$d@x.org'}}",
                 "{'type':'identify','userId':'u%2$d','context':{'externalIds':[{'id':'f%1$d','type':'firm','collection':'accounts'},{'id':'k%2$d','type':'card','collection':'users'}]}}",
                 "{'type':'track','userId':'known%2$d','groupId':'g','context':{'traits':{'email':'firm%1$d@x.org'}}}",
+                "{'type':'track','userId':'known%2$d','context':{'library':{'name':'@jitsu/js'},'traits':{'email':'firm%1$d@x.org'}}}",
                 "{'identifiers':['login:u%d','email:friend%d@x.org']}",
                 "{'identifiers':['card:k%d','email:friend%d@x.org']}",
                 "{'identifiers':['device:kiosk%d','login:u%d']}",

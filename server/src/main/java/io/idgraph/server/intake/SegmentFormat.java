@@ -138,6 +138,7 @@ final class SegmentFormat implements EventFormat {
         private boolean mayDateFromFirstEdition;
 
         private SegmentCall call = SegmentCall.UNKNOWN;
+        private SegmentSdk sdk = SegmentSdk.OTHER;
 
         /** An {@code identify} confirms its traits, whatever else it has. Not if 0.5.1 may have saved it unconfirmed. */
         private boolean putsTraitsFirst;
@@ -227,7 +228,7 @@ final class SegmentFormat implements EventFormat {
         private void takeOwn() {
             ownKinds.clear();
             take(own, SegmentField.USER_ID, LOGIN, Use.LINK);
-            SegmentSdk sdk = own.has(SegmentField.LIBRARY_NAME) ? SegmentSdk.namedIn(own, json) : sdkOfBatch;
+            sdk = own.has(SegmentField.LIBRARY_NAME) ? SegmentSdk.namedIn(own, json) : sdkOfBatch;
             boolean isMadeUp = sdk.mayHaveMadeUpAnonymousId(call, own, json);
             take(own, SegmentField.ANONYMOUS_ID, COOKIE, isMadeUp ? Use.REPORT : Use.LINK);
             // Beside an anonymous ID of its own, the previous ID is likely an old login.
@@ -276,12 +277,12 @@ final class SegmentFormat implements EventFormat {
 
         /** Spares most events a second normalisation. */
         private boolean mayDoubt(SegmentField field) {
-            return isContactOfContext(field) && (own.has(SegmentField.GROUP_ID) || own.has(SegmentField.TRAITS));
+            return isContactOfContext(field) && (sdk == SegmentSdk.GROUP_IN_CONTEXT || own.has(SegmentField.GROUP_ID) || own.has(SegmentField.TRAITS));
         }
 
         /**
-         * After a {@code group} call, Jitsu's SDK names the group in each event, and mixes its traits into the context
-         * of all but these two calls. Segment's and RudderStack's put only the user's there, also in a {@code group}.
+         * After a {@code group} call, Jitsu's SDK mixes its traits into the context of all but these two calls. The
+         * group's ID tells that also of forks and relays. Segment's and RudderStack's put only the user's traits there.
          */
         private boolean mayBeCompanys(SegmentField field, SubmissionBuilder.Value value) {
             if (!leavesOutCompanies || !isContactOfContext(field)) {
@@ -294,8 +295,8 @@ final class SegmentFormat implements EventFormat {
                     yield ofGroup != null && Objects.equals(ofGroup.identifier(), value.identifier());
                 }
                 case TRACK, PAGE, SCREEN, ALIAS, UNKNOWN ->
-                    own.has(SegmentField.GROUP_ID)
-                            && !(own.readString(json, SegmentField.GROUP_ID) && json.textLength() == 0);
+                    sdk == SegmentSdk.GROUP_IN_CONTEXT || (own.has(SegmentField.GROUP_ID)
+                            && !(own.readString(json, SegmentField.GROUP_ID) && json.textLength() == 0));
             };
         }
 

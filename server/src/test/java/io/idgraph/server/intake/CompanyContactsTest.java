@@ -25,6 +25,9 @@ class CompanyContactsTest {
             'groupId':'co','context':{'traits':OFFICE}                                | office@x.org +14155552672
             'type':'group','groupId':'co','traits':OFFICE,'context':{'traits':OFFICE} | office@x.org +14155552672
             'type':'group','groupId':'co','properties':{'email':'office@x.org'}       | office@x.org
+            'type':'track','context':{'library':{'name':'@jitsu/js'},'traits':OFFICE} | office@x.org +14155552672
+            'type':'page','groupId':null,'context':{'library':{'name':'@jitsu/js'},'traits':OFFICE} | office@x.org +14155552672
+            'type':'page','groupId':'','context':{'library':{'name':'@jitsu/js'},'traits':OFFICE}   | office@x.org +14155552672
             'type':'track','groupId':'co','context':{'traits':OFFICE},'properties':{'email':'office@x.org'} | office@x.org +14155552672
             'type':'track','groupId':'co','context':{'traits':{'email':'ada@x.org'}},'properties':{'email':'friend@x.org'} | ada@x.org friend@x.org
             """)
@@ -39,6 +42,7 @@ class CompanyContactsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             'type':'identify','groupId':'co','traits':{'email':'ada@x.org'}
+            'type':'identify','context':{'library':{'name':'@jitsu/js'}},'traits':{'email':'ada@x.org'}
             'type':'track','groupId':'co','properties':{'email':'ada@x.org'}
             'type':'identify','groupId':'co','context':{'traits':{'email':'ada@x.org'}}
             'type':'group','groupId':'co','traits':OFFICE,'context':{'traits':{'email':'ada@x.org'}}
