@@ -27,6 +27,9 @@ final class ImportReport implements Importer.Listener {
     private long ignoredSeen;
     private long expired;
 
+    /** A key that cannot read is not told which pair was held, or why. */
+    private long heldUnexplained;
+
     /** By their hashes, since a table of orders repeats its pairs. */
     private final LongSet unconfirmedPairs = new LongOpenHashSet();
 
@@ -42,6 +45,7 @@ final class ImportReport implements Importer.Listener {
         if (!result.isSaved()) {
             terminal.remark(placeOf(part, line) + ": refused (" + result.reason() + "): " + result.message());
         }
+        heldUnexplained += result.status() == Result.Status.HELD && result.held().isEmpty() ? 1 : 0;
         for (Result.HeldPair held : result.held()) {
             if (held.reason().equals("unconfirmed")) {
                 unconfirmedPairs.add(Hashing.komihash5_0().hashCharsToLong(String.join("\n", held.pair())));
@@ -86,13 +90,22 @@ final class ImportReport implements Importer.Listener {
                     "Values left out as expired: %,d. Their rows have no time, or one before their type's horizon.",
                     expired));
         }
+        String remedy = isCsv ? "import the file again with --confirmed" : "send them in confirmed links";
+        if (heldUnexplained > 0) {
+            terminal.say(String.format(
+                    Locale.ROOT,
+                    "Rows with held pairs: %,d. This key is not told why. Second emails and phones are held, so if the"
+                            + " file has people's own, %s.",
+                    heldUnexplained,
+                    remedy));
+        }
         if (!unconfirmedPairs.isEmpty()) {
             terminal.say(String.format(
                     Locale.ROOT,
                     "Pairs held as unconfirmed: %,d. Each would give somebody a second email or phone. If those are"
                             + " their own, %s.",
                     unconfirmedPairs.size(),
-                    isCsv ? "import the file again with --confirmed" : "send them in confirmed links"));
+                    remedy));
         }
         return tally.count(Result.Status.REFUSED) == 0;
     }

@@ -391,6 +391,15 @@ class ImportTest {
     }
 
     @Test
+    void aKeyThatIsNotToldWhyPairsAreHeldStillLearnsOfConfirmed() throws IOException {
+        String key = SharedCluster.newTenant("held-blindly", Map.of()).keys().create("write", "").key();
+
+        Run run = importingWithKey("held-blindly", key, "user_id,email\n17,ines@x.org\n17,omar@x.org\n");
+
+        assertThat(run.succeeded().out()).contains("Rows with held pairs: 1.", "--confirmed");
+    }
+
+    @Test
     void aKeyThatCannotReadStillImports() throws IOException {
         Tenant tenant = SharedCluster.newTenant("write-only", Map.of());
 
