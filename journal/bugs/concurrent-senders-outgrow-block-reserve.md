@@ -8,3 +8,17 @@
 - **Not attempted:** it was found after the last fixes of the round.
 - **Tests:** `RoomForBlocksTest.soCanOneThatSeveralSendersGrewAtOnce` and `soCanOneThatItGrewInLargeBatches` are expected to fail. `soCanOneThatOneSenderGrewInSmallBatches` is their control.
   `oneThatTheyGrewPastItsRoomIsRefusedAndLeavesRoomForANeighbour` demands that the refusal is safe, and must go with a fix.
+
+## The control passed by luck
+
+`soCanOneThatOneSenderGrewInSmallBatches` came and went with unrelated commits, which shifted its seeded timing. So "batches of 100 or 250 fit" above was wrong.
+
+- **Cause.** A burst brought the next survey forward after a 32nd of the tables' bytes, here about 1,000 links. Their reserve is over twice their bytes, and a hub can overshoot by only about 700 links before its block no longer fits.
+- **Fix.** The survey comes after an eighth of the room that is left, but not before a 256th of the tables. A node with a quarter of its tables free surveys as before.
+
+| Seeds 1 to 20 | Blocks refused before | After | Largest star before | After |
+|---|---|---|---|---|
+| Batches of 250 | 9 | 0 | 12,251 | 11,751 |
+| Batches of 100 | 2 | 0 | 12,101 | 11,501 |
+
+The test keeps its seed and has six more of those that failed. Large batches and several senders are still open.

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
@@ -113,11 +114,12 @@ class RoomForBlocksTest {
         assertNeighbourWritesAfterBlockOfStar(0);
     }
 
-    @Test
-    void soCanOneThatOneSenderGrewInSmallBatches() {
-        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+    @ParameterizedTest
+    @CsvSource({"1, 250", "6, 250", "8, 250", "12, 250", "13, 250", "3, 100", "19, 100"})
+    void soCanOneThatOneSenderGrewInSmallBatches(long seed, int linksPerBatch) {
+        var cluster = new TestCluster(seed, NodeSettings.defaults(), _ -> 20 << 20, 3, _ -> 1, _ -> Levels.OF_THIS_RELEASE);
 
-        assertThat(block(cluster, withStarFromBurst(cluster, 1, 250), HUB)).isNull();
+        assertThat(block(cluster, withStarFromBurst(cluster, 1, linksPerBatch), HUB)).isNull();
     }
 
     @Test

@@ -40,6 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class Capacity {
     private static final long CHECK_MILLIS = 250;
     private static final int CHECK_EARLY_ONE_IN = 32;
+    private static final int CHECK_EARLIEST_ONE_IN = 256;
+
+    /** About the most by which a link's block reserve exceeds its own bytes. */
+    private static final int RESERVE_PER_EVENT_BYTE = 8;
+
     private static final int DISKS_TO_STOP = 2;
     private static final Problem MEMORY_FULL = new Problem(
             "memory_full",
@@ -202,10 +207,13 @@ public final class Capacity {
         }
     }
 
-    /** A hub's {@link BlockReserve} grows faster than the bytes of its links, so a burst cannot wait for the next check. */
+    /**
+     * A hub's {@link BlockReserve} grows faster than the bytes of its links, so a burst cannot wait for the next check.
+     * The less room is left, the sooner that comes.
+     */
     public void countTowardsCheck(long eventBytes) {
         bytesSinceCheck += eventBytes;
-        if (bytesSinceCheck > tableBytesMax / CHECK_EARLY_ONE_IN) {
+        if (bytesSinceCheck > Math.clamp(leastForLinks / RESERVE_PER_EVENT_BYTE, tableBytesMax / CHECK_EARLIEST_ONE_IN, tableBytesMax / CHECK_EARLY_ONE_IN)) {
             bytesSinceCheck = 0;
             loop.execute(this::check);
         }
