@@ -62,9 +62,9 @@ fewest, so a tenant under the fifth only sends its first confirmations through t
 any phone that came by her email or card once she had named one. That held two right links: a card with the very phone
 that had just been held as `shared`, and her first email and phone after a block of her login. An email can be told by the
 login's match, but a phone has none. The second patch held such a phone only if she had named more phones than its profile
-has, which let a card bring a recipient's phone while her own was another login's. Now one phone that she has named is
-taken for the one that comes only if some login has named that one. So a recipient's phone still passes if it has no login,
-another login has named it, and her card had it before it was hers. Telling that apart needs the login to list its phones.
+has, which let a card bring a recipient's phone while her own was another login's. The third took one phone that she had
+named for the one that comes if any login had named that one. Now [the phone remembers its
+login](bugs/card-brings-a-recipients-phone.md).
 
 A held phone is flagged, as a held email is. Otherwise the next login to send a gift to her number would take it.
 

@@ -117,9 +117,11 @@ class RoomForBlocksTest {
     @ParameterizedTest
     @CsvSource({"1, 250", "6, 250", "8, 250", "12, 250", "13, 250", "3, 100", "19, 100"})
     void soCanOneThatOneSenderGrewInSmallBatches(long seed, int linksPerBatch) {
-        var cluster = new TestCluster(seed, NodeSettings.defaults(), _ -> 20 << 20, 3, _ -> 1, _ -> Levels.OF_THIS_RELEASE);
+        var cluster =
+                new TestCluster(seed, NodeSettings.defaults(), _ -> 20 << 20, 3, _ -> 1, _ -> Levels.OF_THIS_RELEASE);
 
-        assertThat(block(cluster, withStarFromBurst(cluster, 1, linksPerBatch), HUB)).isNull();
+        assertThat(block(cluster, withStarFromBurst(cluster, 1, linksPerBatch), HUB))
+                .isNull();
     }
 
     @Test

@@ -45,7 +45,8 @@ final class ImportReport implements Importer.Listener {
         if (!result.isSaved()) {
             terminal.remark(placeOf(part, line) + ": refused (" + result.reason() + "): " + result.message());
         }
-        heldUnexplained += result.status() == Result.Status.HELD && result.held().isEmpty() ? 1 : 0;
+        heldUnexplained +=
+                result.status() == Result.Status.HELD && result.held().isEmpty() ? 1 : 0;
         for (Result.HeldPair held : result.held()) {
             if (held.reason().equals("unconfirmed")) {
                 unconfirmedPairs.add(Hashing.komihash5_0().hashCharsToLong(String.join("\n", held.pair())));

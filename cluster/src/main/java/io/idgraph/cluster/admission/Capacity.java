@@ -213,7 +213,11 @@ public final class Capacity {
      */
     public void countTowardsCheck(long eventBytes) {
         bytesSinceCheck += eventBytes;
-        if (bytesSinceCheck > Math.clamp(leastForLinks / RESERVE_PER_EVENT_BYTE, tableBytesMax / CHECK_EARLIEST_ONE_IN, tableBytesMax / CHECK_EARLY_ONE_IN)) {
+        if (bytesSinceCheck
+                > Math.clamp(
+                        leastForLinks / RESERVE_PER_EVENT_BYTE,
+                        tableBytesMax / CHECK_EARLIEST_ONE_IN,
+                        tableBytesMax / CHECK_EARLY_ONE_IN)) {
             bytesSinceCheck = 0;
             loop.execute(this::check);
         }

@@ -215,7 +215,8 @@ final class JsonEvents {
         String call = textAt("/type", values);
         return !call.equalsIgnoreCase("identify")
                 && !call.equalsIgnoreCase("group")
-                && (!(textAt("/groupId", values) + textAt("/group_id", values)).isEmpty() || textAt("/context/library/name", values).equals("@jitsu/js"));
+                && (!(textAt("/groupId", values) + textAt("/group_id", values)).isEmpty()
+                        || textAt("/context/library/name", values).equals("@jitsu/js"));
     }
 
     private static boolean isProperty(Value value) {

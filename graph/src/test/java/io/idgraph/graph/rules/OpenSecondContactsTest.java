@@ -114,7 +114,8 @@ class OpenSecondContactsTest {
 
     @Test
     void norOneThatSheHadNamedInARevertedLink() {
-        tenant.apply(link(NOW - 2, ADA, RECIPIENTS_PHONE), event(Op.UNLINK, "revert-new-1", NOW - 1, ADA, RECIPIENTS_PHONE));
+        tenant.apply(
+                link(NOW - 2, ADA, RECIPIENTS_PHONE), event(Op.UNLINK, "revert-new-1", NOW - 1, ADA, RECIPIENTS_PHONE));
 
         checkCardWithRecipientsPhone();
     }

@@ -277,7 +277,10 @@ final class SegmentFormat implements EventFormat {
 
         /** Spares most events a second normalisation. */
         private boolean mayDoubt(SegmentField field) {
-            return isContactOfContext(field) && (sdk == SegmentSdk.GROUP_IN_CONTEXT || own.has(SegmentField.GROUP_ID) || own.has(SegmentField.TRAITS));
+            return isContactOfContext(field)
+                    && (sdk == SegmentSdk.GROUP_IN_CONTEXT
+                            || own.has(SegmentField.GROUP_ID)
+                            || own.has(SegmentField.TRAITS));
         }
 
         /**
@@ -295,8 +298,9 @@ final class SegmentFormat implements EventFormat {
                     yield ofGroup != null && Objects.equals(ofGroup.identifier(), value.identifier());
                 }
                 case TRACK, PAGE, SCREEN, ALIAS, UNKNOWN ->
-                    sdk == SegmentSdk.GROUP_IN_CONTEXT || (own.has(SegmentField.GROUP_ID)
-                            && !(own.readString(json, SegmentField.GROUP_ID) && json.textLength() == 0));
+                    sdk == SegmentSdk.GROUP_IN_CONTEXT
+                            || (own.has(SegmentField.GROUP_ID)
+                                    && !(own.readString(json, SegmentField.GROUP_ID) && json.textLength() == 0));
             };
         }
 

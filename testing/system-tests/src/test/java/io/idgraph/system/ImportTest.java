@@ -392,7 +392,10 @@ class ImportTest {
 
     @Test
     void aKeyThatIsNotToldWhyPairsAreHeldStillLearnsOfConfirmed() throws IOException {
-        String key = SharedCluster.newTenant("held-blindly", Map.of()).keys().create("write", "").key();
+        String key = SharedCluster.newTenant("held-blindly", Map.of())
+                .keys()
+                .create("write", "")
+                .key();
 
         Run run = importingWithKey("held-blindly", key, "user_id,email\n17,ines@x.org\n17,omar@x.org\n");
 
