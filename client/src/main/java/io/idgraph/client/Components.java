@@ -31,7 +31,7 @@ final class Components {
         return pair.stream().map(this::rootOf).toList();
     }
 
-    private String rootOf(String identifier) {
+    String rootOf(String identifier) {
         String at = identifier;
         while (!parentOf(at).equals(at)) {
             String grandparent = parentOf(parentOf(at));

@@ -1,17 +1,21 @@
 package io.idgraph.client;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Carries out a {@link Revert}, and says what came of it. Repair and other senders go on meanwhile, so it afterwards has
- * the {@link Welds} judged anew. Each step follows from the log and the graph, so a second run finishes an interrupted one.
+ * the {@link Welds} and {@link OvertakenClaims} judged anew. Each step follows from the log and the graph, so a second run finishes an interrupted one.
  * A run that finishes logs a {@link RevertEnd}.
  */
 public final class Reversal {
@@ -55,6 +59,9 @@ public final class Reversal {
         this.graph = graph;
         doubts = new LinkedHashSet<>(plan.doubts());
         isComplete = inRequests(plan.withdrawals(), graph::send).stream().allMatch(Result::isSaved);
+        plan.catchUp(new RangeReader(graph, plan.firstPosition(), graph.position()));
+        isComplete &= inRequests(FreedClaims.doubtsFor(plan, graph), graph::send).stream()
+                .allMatch(Result::isSaved);
         results = inRequests(plan.unlinks(), graph::send);
     }
 
@@ -72,6 +79,7 @@ public final class Reversal {
         plan.restorations().forEach(this::restore);
         if (!plan.wrongPairs().isEmpty()) {
             openWelds();
+            cut(OvertakenClaims.find(plan, graph));
             if (isComplete() && results.stream().allMatch(Result::isSaved)) {
                 send(List.of(plan.end(graph.position())));
             }
@@ -79,12 +87,12 @@ public final class Reversal {
         return this;
     }
 
-    /** One for each of the plan's unlinks. */
+    /** One for each of the plan's unlinks, which by now include the pairs that have linked on the range's word since. */
     public List<Result> results() {
         return results;
     }
 
-    /** How many pairs had linked only inside a wrong merge, and were tried again without it. */
+    /** How many pairs had linked only because of a wrong pair, and were tried again without it. */
     public int rejudgedPairs() {
         return rejudged.size();
     }
@@ -121,7 +129,19 @@ public final class Reversal {
         return isComplete && needingPause.isEmpty();
     }
 
-    static <T, R> List<R> inRequests(List<T> all, Function<List<T>, List<R>> call) {
+    /** Of those identifiers that are known. */
+    static Map<String, String> profileIdsOf(Stream<? extends Collection<String>> identifiers, Graph graph) {
+        List<String> asked = identifiers.<String>flatMap(Collection::stream).distinct().toList();
+        List<Optional<String>> ids = inRequests(asked, graph::profileIds);
+        Map<String, String> known = new LinkedHashMap<>();
+        for (int i = 0; i < asked.size(); i++) {
+            String identifier = asked.get(i);
+            ids.get(i).ifPresent(id -> known.put(identifier, id));
+        }
+        return known;
+    }
+
+    private static <T, R> List<R> inRequests(List<T> all, Function<List<T>, List<R>> call) {
         List<R> answers = new ArrayList<>(all.size());
         for (int from = 0; from < all.size(); from += PER_REQUEST) {
             answers.addAll(call.apply(all.subList(from, Math.min(all.size(), from + PER_REQUEST))));
@@ -202,6 +222,9 @@ public final class Reversal {
 
     private static List<Event> eventsOf(Welds.Retrial retrial, String id) {
         List<Event> events = new ArrayList<>();
+        retrial.welds().stream()
+                .filter(weld -> weld.was().equals(OvertakenClaims.IN_DOUBT))
+                .forEach(weld -> events.add(FreedClaims.doubt(id, weld.pair())));
         retrial.welds()
                 .forEach(weld -> events.add(new Event("hold", Revert.idWith(id, weld.was()), null, weld.pair())));
         retrial.tries().forEach(pair -> events.add(new Event("retry", id, null, pair)));

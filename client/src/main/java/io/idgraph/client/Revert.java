@@ -224,6 +224,13 @@ public final class Revert {
         return first;
     }
 
+    /** Adds the pairs that have linked on the range's confirmations since it was planned. */
+    void catchUp(RangeReader reader) {
+        if (!confirmations.isEmpty()) {
+            reader.after(readThrough).forEach(entry -> take(entry, false));
+        }
+    }
+
     private Revert read(RangeReader reader) {
         reader.read(range, entry -> take(entry, true), entry -> take(entry, false));
         if (entries > 0) {

@@ -413,15 +413,15 @@ final class Welds {
     }
 
     private void resolve(Collection<String> identifiers, BiConsumer<String, String> withProfileId) {
-        List<String> asked = List.copyOf(identifiers);
-        List<Optional<String>> ids = Reversal.inRequests(asked, graph::profileIds);
-        for (int i = 0; i < asked.size(); i++) {
-            String identifier = asked.get(i);
-            ids.get(i).ifPresent(id -> withProfileId.accept(identifier, id));
-        }
+        Reversal.profileIdsOf(Stream.of(identifiers), graph).forEach(withProfileId);
     }
 
     private Stream<LogEntry> log() {
+        return logSince(plan, graph);
+    }
+
+    /** From the range's first entry to the present. */
+    static Stream<LogEntry> logSince(Revert plan, Reversal.Graph graph) {
         return new RangeReader(graph, plan.firstPosition(), graph.position()).after(plan.firstPosition() - 1);
     }
 }

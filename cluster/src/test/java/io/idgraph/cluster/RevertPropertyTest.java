@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -64,6 +65,45 @@ class RevertPropertyTest {
                 graph = opened;
                 checkSecondRun(seed);
             }
+        }
+    }
+
+    /** The other key confirms nothing and repeats no wrong pair, so every difference is the revert's. */
+    @Test
+    void noLoginKeepsAnEmailThatItNeverNamedAndOwesToTheRange() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            random = new SplittableRandom(seed);
+            try (var opened = new RevertedGraph(Edition.CURRENT, WeakJoins.NONE);
+                    var twin = new RevertedGraph(Edition.CURRENT, WeakJoins.NONE)) {
+                graph = opened;
+                checkAgainst(twin, seed);
+            }
+        }
+    }
+
+    private void checkAgainst(RevertedGraph twin, int seed) {
+        Set<Set<String>> wrong = new HashSet<>();
+        Set<Set<String>> right = new HashSet<>();
+        for (int left = random.nextInt(4, 12); left > 0; left--) {
+            String[] pair = any(2);
+            if (random.nextInt(4) == 0) {
+                wrong.add(Set.of(pair));
+                graph.link(BAD, pair);
+            } else if (!wrong.contains(Set.of(pair))) {
+                right.add(Set.of(pair));
+                graph.link(GOOD, pair);
+                twin.link(GOOD, pair);
+            }
+        }
+        LogRange range = LogRange.ofPositions(1, graph.position()).sentWith(new Origin(BAD, 0).keyId());
+
+        graph.revert(range);
+
+        for (String login : ALL.subList(0, 2)) {
+            assertThat(ALL.subList(2, 5))
+                    .as(() -> story(seed, List.of(range)))
+                    .filteredOn(email -> graph.together(login, email) && !right.contains(Set.of(login, email)))
+                    .allMatch(email -> twin.together(login, email));
         }
     }
 

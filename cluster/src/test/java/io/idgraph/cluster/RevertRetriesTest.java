@@ -4,6 +4,8 @@ import static io.idgraph.cluster.RevertedGraph.BAD;
 import static io.idgraph.cluster.RevertedGraph.GOOD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.client.Reversal;
+import io.idgraph.client.Revert;
 import io.idgraph.graph.event.Op;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -111,6 +113,17 @@ class RevertRetriesTest extends RevertStory {
 
         revertFrom(from);
         graph.link(GOOD, ADA, EVE);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void andOneWhoJoinedBetweenThePlanAndItsFirstRequest() {
+        Revert plan = graph.plan(rangeFrom(confirmAGiftThatIsAnothers()));
+        graph.decide(GOOD, Op.UNLINK, BOB, EVE);
+        assertThat(graph.together(ADA, EVE)).isTrue();
+
+        Reversal.carryOut(plan, graph);
 
         assertThat(graph.together(ADA, EVE)).isFalse();
     }
@@ -370,7 +383,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a doubt does not say what it rests on", withExceptions = AssertionError.class)
     void herEmailDoesNotGoToALaterClaimThatAWrongOneLetPass() {
         long from = graph.confirm(BAD, ADA, EVE);
         graph.link(GOOD, ADA, HERS);
@@ -381,8 +393,110 @@ class RevertRetriesTest extends RevertStory {
         assertThat(graph.together(BOB, HERS)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {HERS, PHONE})
+    void norToOneThatComesAfterTheRevert(String hers) {
+        revertFrom(holdHerClaimTo(hers));
+
+        graph.link(GOOD, BOB, hers);
+
+        assertThat(graph.together(BOB, hers)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {HERS, PHONE})
+    void norThroughTheOtherPairsOfThatClaim(String hers) {
+        long from = holdHerClaimTo(hers);
+        graph.link(GOOD, BOB, hers, "card:1", BROWSER);
+
+        revertFrom(from);
+        assertThat(graph.together(BOB, hers)).isFalse();
+        assertThat(graph.together(BOB, "card:1")).isTrue();
+
+        graph.confirm(GOOD, ADA, hers);
+        assertThat(graph.together(ADA, hers)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSecondEmailThatPassedHerHeldOneStaysOnlyIfItIsConfirmed(boolean confirms) {
+        graph.link(GOOD, ADA, "card:1");
+        long from = graph.link(BAD, BOB, HERS);
+        graph.link(GOOD, HERS, "card:1");
+        var _ = confirms ? graph.confirm(GOOD, EVE, "card:1") : graph.link(GOOD, EVE, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+        assertThat(graph.together(ADA, EVE)).isEqualTo(confirms);
+    }
+
     @Test
-    @ExpectedToFail(value = "a repeat does not show that a pair is right", withExceptions = AssertionError.class)
+    void herConfirmedCardDoesNotBringAnEmailThatItGainedWhileItWasHeld() {
+        long from = graph.link(BAD, BOB, "card:1");
+        graph.confirm(GOOD, ADA, HERS, "card:1");
+        graph.link(GOOD, EVE, "card:1");
+
+        revertFrom(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+        assertThat(graph.together(ADA, "card:1")).isTrue();
+    }
+
+    private long holdHerClaimTo(String hers) {
+        long from = graph.link(BAD, ADA, hers.equals(HERS) ? EVE : "phone:+14158672002");
+        graph.link(GOOD, ADA, hers);
+        return from;
+    }
+
+    @Test
+    void theLaterClaimStaysIfHersWasAGiftAnyway() {
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.confirm(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, "email:bob@gmail.com");
+        graph.link(GOOD, BOB, "email:bob@gmail.com");
+
+        assertThat(revertFrom(from).rejudgedPairs()).isZero();
+        assertThat(graph.together(BOB, "email:bob@gmail.com")).isTrue();
+    }
+
+    @Test
+    void itStaysThroughASecondRunOnceHeHasConfirmedIt() {
+        long from = holdHerClaimTo(HERS);
+        graph.link(GOOD, BOB, HERS);
+        revertFrom(from);
+        graph.confirm(GOOD, BOB, HERS);
+        graph.link(BAD, ADA, BROWSER);
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, HERS)).isTrue();
+    }
+
+    @Test
+    void aHeldClaimToHerEmailStaysHeldIfAnotherKeyHadNamedHerPair() {
+        long from = graph.link(BAD, ADA, HERS);
+        graph.link(GOOD, ADA, HERS, BROWSER);
+        graph.link(GOOD, BOB, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a plain repeat is not in the effective log", withExceptions = AssertionError.class)
+    void soDoesOneBesideAPairThatWasOnlyRepeated() {
+        long from = graph.link(BAD, ADA, HERS);
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, BOB, HERS);
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
     void norToAnotherHolderOfHerCardWhenHerRightPairIsRetracted() {
         graph.link(GOOD, BOB, "card:1");
         long from = graph.link(BAD, ADA, HERS);

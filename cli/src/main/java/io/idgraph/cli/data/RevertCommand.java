@@ -67,19 +67,23 @@ public final class RevertCommand extends TenantScoped {
                     "Blocks are not reverted. If you lift one, run this command again. These came with the range: "
                             + some(revert.blocked()));
         }
-        String pairs = revert.heldPairs() + " held and " + revert.linkedPairs() + " linked pairs";
         if (dryRun) {
-            return print(revert, pairs);
+            return print(revert);
         }
-        return report(sendersArePaused ? tenant.carryOutWithSendersPaused(revert) : tenant.carryOut(revert), pairs);
+        Reversal done = sendersArePaused ? tenant.carryOutWithSendersPaused(revert) : tenant.carryOut(revert);
+        return report(done, pairsOf(revert));
     }
 
-    private int print(Revert revert, String pairs) {
+    private static String pairsOf(Revert revert) {
+        return revert.heldPairs() + " held and " + revert.linkedPairs() + " linked pairs";
+    }
+
+    private int print(Revert revert) {
         Stream.of(revert.withdrawals(), revert.unlinks(), revert.restorations())
                 .flatMap(List::stream)
                 .forEach(event -> terminal.out().println(new String(EventJson.of(event), StandardCharsets.UTF_8)));
         nameDoubts(revert.doubts());
-        terminal.remark("Would retract " + pairs + ".");
+        terminal.remark("Would retract " + pairsOf(revert) + ".");
         return Exit.OK;
     }
 
@@ -90,7 +94,7 @@ public final class RevertCommand extends TenantScoped {
         }
         if (done.rejudgedPairs() > 0) {
             terminal.remark(
-                    done.rejudgedPairs() + " pairs had linked inside the reverted merges, and were judged anew.");
+                    done.rejudgedPairs() + " pairs had linked because of the reverted ones, and were judged anew.");
         }
         if (done.stillConnected() > 0) {
             terminal.remark(
