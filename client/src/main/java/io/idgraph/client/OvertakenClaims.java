@@ -97,8 +97,7 @@ final class OvertakenClaims {
     private void keepTouched(List<List<String>> pairs, Deque<String> unread) {
         Map<String, String> ids = Reversal.profileIdsOf(pairs.stream(), graph);
         for (List<String> pair : pairs) {
-            if (ids.keySet().containsAll(pair)
-                    && pair.stream().map(ids::get).anyMatch(wrongByProfile::containsKey)) {
+            if (ids.keySet().containsAll(pair) && pair.stream().map(ids::get).anyMatch(wrongByProfile::containsKey)) {
                 held.add(names.of(pair));
                 pair.forEach(end -> profileIds.put(end, ids.get(end)));
                 unread.addAll(pair);
@@ -215,8 +214,10 @@ final class OvertakenClaims {
 
     /** A try tells the rules that an email or phone is a login's first. Even if it stays held, no other login then takes it. */
     private Stream<Welds.Retrial> retrialOf(List<Claim> claims, List<Welds.Weld> overtakers) {
-        List<List<String>> tries = Stream.concat(claims.stream().map(Claim::pair), overtakers.stream().map(Welds.Weld::pair))
-                .filter(pair -> !overtakers.isEmpty() || (!links.contains(names.of(pair)) && pair.stream().allMatch(People::isPersonal)))
+        List<List<String>> tries = Stream.concat(
+                        claims.stream().map(Claim::pair), overtakers.stream().map(Welds.Weld::pair))
+                .filter(pair -> !overtakers.isEmpty()
+                        || (!links.contains(names.of(pair)) && pair.stream().allMatch(People::isPersonal)))
                 .toList();
         return tries.stream().limit(1).map(first -> new Welds.Retrial(first.get(0), overtakers, tries));
     }

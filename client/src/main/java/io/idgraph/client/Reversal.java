@@ -131,7 +131,8 @@ public final class Reversal {
 
     /** Of those identifiers that are known. */
     static Map<String, String> profileIdsOf(Stream<? extends Collection<String>> identifiers, Graph graph) {
-        List<String> asked = identifiers.<String>flatMap(Collection::stream).distinct().toList();
+        List<String> asked =
+                identifiers.<String>flatMap(Collection::stream).distinct().toList();
         List<Optional<String>> ids = inRequests(asked, graph::profileIds);
         Map<String, String> known = new LinkedHashMap<>();
         for (int i = 0; i < asked.size(); i++) {
