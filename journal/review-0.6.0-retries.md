@@ -21,7 +21,8 @@ when level 2 does. Refusing to repeat such calls would have been less code, but 
 ### A deletion's age
 
 One node's age is too low after a restart or a cut. The node that refuses a retry now asks the control group's members, and
-gives the greatest age. It waits a second for a silent one, and answers 503 unless most reply. Only refused retries pay.
+gives the greatest age. It waits a second for a silent one, and answers 503 unless most reply. Only refused retries pay. While the
+control group is down, that 503 also holds up the other tenants of such a request.
 
 - **A number on first attempts too** helps only if a node that knows of the deletion answers that attempt.
 - **A fresh number for each batch** costs a round trip, and a node that is behind still tells an old one.
@@ -69,10 +70,16 @@ which changes the cluster's ID. Before, that would have brought back a key whose
 - An import of 20,000 rows for two tenants saved all of one's, and none in the other's successor.
 - With a real broker and `--tenant-from`, a remade tenant's 50 waiting records became dead letters, and the other tenant's 50
   were saved. Later records reached the successor.
+- `usage` had exactly 300 and then 600 lookups, after two cuts of 13 seconds, the second of them of the home's leader.
+- After the fixes, the same 8 calls spared the successor through a new node beside two of 0.5.1, and again after finalizing. So did
+  a quota whose attempts lay on either side of the finalize. A sound retry was saved at a node that had been cut off at the deletion.
+
+The cold restore, the rotation and the revocation above were read in the code, and only the revocation has a test.
 
 ## The changed tests
 
 - `RemadeNameTest`, `RemadeNameCommandsTest` and `test_remade_name.py` had been **weakened**: they no longer ran without numbers,
   which hid the first finding. The Java tests now run both ways, and Python's earlier file is back as `test_remade_name_without_numbers.py`.
+- Both clients' tests of a quota in doubt now give the read of the ID an answer, or do without it. Their assertions are the same.
 - `RetriedCreationTest` is rightly replaced, since its successors count keys and tenants on real nodes.
 - `QuotaTest.lookupsOutlastANetworkCut` is as strict. A node counts lookups only for a tenant that it has found.

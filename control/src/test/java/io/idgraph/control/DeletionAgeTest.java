@@ -63,7 +63,8 @@ class DeletionAgeTest extends MarkedNodesFixture {
         deleteAt("n0");
         world.runFor(5_000);
         begun = world.millis();
-        NODES.forEach(this::crash);
+        NODES.forEach(node -> world.machine(node).losePower());
+        world.runFor(1_000);
         cluster.up(NODES.size());
         ended = world.millis();
 

@@ -137,6 +137,8 @@ class RetriedCallsTest {
     void andOneWhoseMachineStoodStillMeanwhile(BiConsumer<IdgraphClient, String> change) {
         loseAnswerAnd(() -> remake(path));
         script.add(node -> {
+            // A node that has yet to find the successor answers a request for many tenants with "retry".
+            cluster.adminOfEachNode().forEach(each -> each.get(path).ok());
             var gone = (ObjectNode) node.get().fails(410, "tenant_deleted");
             for (String field : List.of("deletion_age_ms", "now")) {
                 gone.put(field, gone.required(field).asLong() + 60_000);
