@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { readFile, rm } from "node:fs/promises";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { TenantInfo } from "./api.js";
 import { eventually } from "./http.js";
@@ -17,17 +17,27 @@ const VILLAGE_RATION = 60;
 const BALLAST_RATION = 90;
 
 /** Returns just after the cluster has decided to move something. The API shows only finished moves, so this reads logs. */
-async function nextMove(nodes: Nodes): Promise<void> {
+async function nextMove(nodes: Nodes, { mayAddNode }: { mayAddNode: boolean }): Promise<void> {
   const decisions = async () => {
     const logs = await Promise.all(nodes.all().map((node) => readFile(`${nodes.data(node)}.log`, "utf8")));
     return logs.join().split("PlacementWanted").length;
   };
   const before = await decisions();
-  await eventually("a move to begin", async () => (await decisions()) > before);
+  const hasBegun = async () => (await decisions()) > before;
+  const patience = performance.now() + 45_000;
+  // While the ballast is whole, its growth must cause a move. Its spreading may be the last that these nodes need.
+  const isAtRest = async () =>
+    mayAddNode && performance.now() > patience && (await nodes.tenant("ballast")).shards.length > 2;
+  await eventually("a move to begin", async () => (await hasBegun()) || isAtRest());
+  if (!(await hasBegun())) {
+    await nodes.up(nodes.size + 1);
+    await eventually("a move to the new node", hasBegun);
+  }
   await sleep(below(700));
 }
 
-test("five to eight small nodes through faults while they rebalance", async (context) => {
+/** Five small nodes, whose tenants are all on one shard and grow. */
+async function crowdOneShard(context: TestContext, isBallastHeldBack = () => false) {
   const nodes = await Nodes.start(1, 5, ["--memory=128m", "--rebuild-after=15"]);
   const trial = await Trial.begin(context, nodes, 100);
   const rations = new Rations(nodes);
@@ -46,29 +56,40 @@ test("five to eight small nodes through faults while they rebalance", async (con
     await clients.insist({ kind: "events", events: times(20, ballast(1200).events).flat() });
   }
   const widening = await trial.addTenant(spread, { partitions: 2 }, rations.limit(villages(true), VILLAGE_RATION));
-  // Five nodes have room for only a few moves, so the ballast must not use them up while no step waits for one.
-  let isHeldBack = true;
-  const growth = rations.limit(ballast(62_000), BALLAST_RATION, () => isHeldBack);
-  await trial.addTenant("ballast", {}, growth);
-  const growUntilMove = async () => {
-    isHeldBack = false;
-    await nextMove(nodes);
-    isHeldBack = true;
-  };
+  await trial.addTenant("ballast", {}, rations.limit(ballast(62_000), BALLAST_RATION, isBallastHeldBack));
 
-  await step("kill the crowded shard's leader during a move", async () => {
-    await growUntilMove();
-    await restart(nodes, [await nodes.leaderOf("ballast")]);
+  const faultsDuringMoves = async (awaitMove: () => Promise<void>) => {
+    await step("kill the crowded shard's leader during a move", async () => {
+      await awaitMove();
+      await restart(nodes, [await nodes.leaderOf("ballast")]);
+    });
+    await step("kill all during a move", async () => {
+      await awaitMove();
+      await restart(nodes, nodes.all());
+    });
+    await step("pause the crowded shard's leader during a move", async () => {
+      await awaitMove();
+      await pause(nodes, await nodes.leaderOf("ballast"));
+    });
+  };
+  return { nodes, trial, step, faultsDuringMoves, crowded, whole, spread, giant, widening };
+}
+
+// Five nodes have room for only a few moves, so here the ballast must not use them up while no step waits for one.
+test("five small nodes begin three moves unaided", async (context) => {
+  let isHeldBack = true;
+  const { nodes, faultsDuringMoves } = await crowdOneShard(context, () => isHeldBack);
+  await faultsDuringMoves(async () => {
+    isHeldBack = false;
+    await nextMove(nodes, { mayAddNode: false });
+    isHeldBack = true;
   });
-  await step("kill all during a move", async () => {
-    await growUntilMove();
-    await restart(nodes, nodes.all());
-  });
-  await step("pause the crowded shard's leader during a move", async () => {
-    await growUntilMove();
-    await pause(nodes, await nodes.leaderOf("ballast"));
-  });
-  isHeldBack = false;
+});
+
+test("five to eight small nodes through faults while they rebalance", async (context) => {
+  const { nodes, trial, step, faultsDuringMoves, crowded, whole, spread, giant, widening } =
+    await crowdOneShard(context);
+  await faultsDuringMoves(() => nextMove(nodes, { mayAddNode: true }));
   await step("kill a leader while its tenant spreads", async () => {
     await widening.insist({ kind: "policy", change: { partitions: 6 } });
     await restart(nodes, [await nodes.leaderOf(spread)]);
