@@ -70,8 +70,10 @@ class ForkTest {
     @ValueSource(booleans = {true, false})
     void snapshotsThatMeetANewerDirectoryAtOnceLoseItsTenantInARestoreOnlyIfThatIsGivenUp(boolean keepsNewer) {
         int choices = 0;
-        for (int seed = 1; seed <= FORK_SEEDS; seed++) {
-            BareCluster forked = forkAtOnce(seed);
+        for (int run = 0; run < 2 * FORK_SEEDS; run++) {
+            int seed = 1 + run % FORK_SEEDS;
+            // The race depends on when the newer node next calls.
+            BareCluster forked = forkAtOnce(seed, run < FORK_SEEDS ? 0 : seed * 53L);
             boolean hasTwoHistories =
                     forked.control("n0").administration().cachedTenants().isEmpty();
 
@@ -130,14 +132,14 @@ class ForkTest {
     }
 
     /** The replicas of n3 are kept apart, or they would tell the others that their disks are old. */
-    private static BareCluster forkAtOnce(int seed) {
+    private static BareCluster forkAtOnce(int seed, long delayMillis) {
         BareCluster forked = new BareCluster(seed).up(3);
         Runnable restore = forked.backUp(FOUNDERS, true);
         forked.up(4).ensureTenant("n0", "later", 1);
         forked.world.runFor(2_000);
         restore.run();
         forked.world.network().setFilter(sent -> sent.lane() != Lane.REPLICATION || !concernsNewerNode(sent));
-        forked.world.runFor(seed * 53L); // The race depends on when the newer node next calls.
+        forked.world.runFor(delayMillis);
         FOUNDERS.forEach(forked::start);
         forked.world.runFor(30_000);
         forked.world.network().setFilter(_ -> true);
