@@ -155,7 +155,8 @@ async function undoOfRetraction(view, pair) {
  * @param {View} view
  */
 export async function timeOfRelease(view) {
-  return (await view.session.api.ownKey()).now;
+  const { now, now_unconfirmed } = await view.session.api.ownKey();
+  return now_unconfirmed ? undefined : now;
 }
 
 /** A notice that is read again for as long as it is shown. @param {() => Promise<Element>} read */

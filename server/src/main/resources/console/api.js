@@ -63,7 +63,7 @@ export class Api {
     this.#key = key;
   }
 
-  /** @returns {Promise<{tenant: string | null, scope: string, cluster_admin: boolean, now?: number}>} */
+  /** @returns {Promise<{tenant: string | null, scope: string, cluster_admin: boolean, now?: number, now_unconfirmed?: boolean}>} */
   ownKey() {
     return this.call("/v1/key");
   }

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -115,10 +116,10 @@ final class Caller {
     }
 
     OptionalLong clusterTime() {
-        OptionalLong millis = NodeTime.millisIn(call(NodeTime.REQUEST));
+        OptionalLong millis = NodeTime.confirmedMillisIn(call(NodeTime.REQUEST));
         return millis.isPresent()
                 ? millis
-                : timeOfAnother(router.toAnyNode(), Set.of(), policy.deadline(null))
+                : timeOfAnother(router.toAnyNode(), Set.of(), policy.deadline(null), NodeTime::confirmedMillisIn)
                         .map(NodeTime::millis)
                         .orElse(millis);
     }
@@ -259,7 +260,8 @@ final class Caller {
         }
         NodeTime time = new NodeTime(first, NodeTime.millisIn(Objects.requireNonNull(told.body())));
         if (time.millis().isEmpty()) {
-            time = timeOfAnother(call.way(), Set.of(first), end).orElse(time);
+            time = timeOfAnother(call.way(), Set.of(first), end, NodeTime::millisIn)
+                    .orElse(time);
         }
         Duration transfer = transferOf(call.request(), end);
         Request undated = progress.next(call.requestUntil(end).takingLonger(upload));
@@ -282,12 +284,13 @@ final class Caller {
     }
 
     /** Empty if none has it. An operator must be able to act even then. */
-    private Optional<NodeTime> timeOfAnother(Router.Way way, Set<URI> without, Deadline end) {
+    private Optional<NodeTime> timeOfAnother(
+            Router.Way way, Set<URI> without, Deadline end, Function<byte[], OptionalLong> timeIn) {
         Set<URI> asked = new HashSet<>(without);
         for (URI node = way.pick(asked); !end.hasPassed() && asked.add(node); node = way.pick(asked)) {
             byte[] answer =
                     askTime(node, Deadline.in(OTHER_NODES_WAIT).orSooner(end)).body();
-            OptionalLong millis = answer == null ? OptionalLong.empty() : NodeTime.millisIn(answer);
+            OptionalLong millis = answer == null ? OptionalLong.empty() : timeIn.apply(answer);
             if (millis.isPresent()) {
                 return Optional.of(new NodeTime(node, millis));
             }

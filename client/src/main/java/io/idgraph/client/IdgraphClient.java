@@ -148,7 +148,7 @@ public final class IdgraphClient {
         return answer;
     }
 
-    /** The cluster's time in epoch milliseconds. Empty if no node that answers has clocks that agree. */
+    /** The cluster's time in epoch milliseconds. Empty unless most clocks have confirmed some node's that answers. */
     public OptionalLong time() {
         return caller.clusterTime();
     }

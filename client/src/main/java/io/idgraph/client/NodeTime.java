@@ -14,6 +14,12 @@ record NodeTime(URI node, OptionalLong millis) {
         return numberIn(Json.read(answer, JsonNode.class), "now");
     }
 
+    /** Only such a time may date an event, since the few clocks that a node hears may all be wrong alike. */
+    static OptionalLong confirmedMillisIn(byte[] answer) {
+        JsonNode told = Json.read(answer, JsonNode.class);
+        return told.path("now_unconfirmed").asBoolean() ? OptionalLong.empty() : numberIn(told, "now");
+    }
+
     /** A cluster numbers its deletions once its upgrade from 0.5.1 is finalized. */
     static Attempts.@Nullable Heard lastDeletionIn(byte[] answer) {
         OptionalLong number = numberIn(Json.read(answer, JsonNode.class), "last_deletion");

@@ -146,6 +146,20 @@ class ExpiringCallsTest {
     }
 
     @Test
+    void anUnconfirmedTimeDatesCallsButNoEvent() {
+        withoutTime.behaviour =
+                call -> call.target().equals(KEY) ? Reply.ok("{'now':9,'now_unconfirmed':true}") : Reply.applied(call);
+        IdgraphClient ofUnsure = withoutTime.client().build();
+
+        assertThat(ofUnsure.time()).isEmpty();
+        ofUnsure.tenant("shop").send(List.of(BLOCK));
+        assertThat(withoutTime.targets()).endsWith(EVENTS + "?sent_at=9");
+        for (int i = 0; i < 20; i++) {
+            assertThat(clientOfBoth().time()).hasValue(5);
+        }
+    }
+
+    @Test
     void anOperatorCanActWhileNoNodeHasIt() {
         node.behaviour = withoutTime.behaviour;
 

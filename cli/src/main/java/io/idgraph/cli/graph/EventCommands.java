@@ -191,7 +191,7 @@ public final class EventCommands {
                 return client().time()
                         .orElseThrow(
                                 () -> new IOException(
-                                        "the cluster gives no time: its nodes have not reached each other,"
+                                        "the cluster gives no time: too few of its nodes have reached each other,"
                                                 + " their clocks disagree, or they are older than 0.4.0. Mend that, or give --ts"));
             }
             // A longer number may be a date, or seconds.

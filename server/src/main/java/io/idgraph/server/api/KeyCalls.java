@@ -126,6 +126,10 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
             json.writeStringField("tenant", caller.tenant());
             json.writeStringField("scope", Caller.textOf(caller.scope()));
             json.writeBooleanField("cluster_admin", caller.isClusterAdmin());
+            // It serves as sent_at, which only this node reads, but must date no event.
+            if (health.sureMillis().isEmpty()) {
+                json.writeBooleanField("now_unconfirmed", true);
+            }
             writeTimeIfAgreed(json, health);
             Long lastDeletion = tenants.administration().cachedLastDeletion();
             if (lastDeletion != null) {

@@ -20,7 +20,7 @@ record ReceiptTime(long millis, boolean isSure) {
         if (!isSure && dependOnClock(events)) {
             throw HttpError.unavailable(
                     "an event has no time, or one that is ahead of this node's, which too few of the"
-                            + " cluster's clocks confirm; nothing was saved");
+                            + " cluster's clocks confirm; nothing was saved. If it cannot wait, give it a time that has passed");
         }
         return events;
     }

@@ -108,6 +108,17 @@ class StrainedClusterTest {
     }
 
     @Test
+    void norMayACallerTakeItForTheClustersTime() {
+        assertThat(client.get("/v1/key").ok().has("now_unconfirmed")).isFalse();
+        node.health.isClockUnconfirmed = true;
+
+        JsonNode told = client.get("/v1/key").ok();
+
+        assertThat(told.has("now")).isTrue();
+        assertThat(told.path("now_unconfirmed").asBoolean()).isTrue();
+    }
+
+    @Test
     void anOperatorNeedsNoClock() {
         node.health.isClockInDoubt = true;
         returns.put("decommission", CompletableFuture.completedFuture(null));
