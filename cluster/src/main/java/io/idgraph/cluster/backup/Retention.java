@@ -22,13 +22,16 @@ record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
 
     /**
      * Even an idle tenant gets one a day: that replaces one which has rotted, and lets the shards' old logs go. One that is
-     * dated in the future would not age, so it is replaced as soon as the tenant changes.
+     * dated in the future would not age, so it is replaced as soon as the tenant changes. One that repeats a date lets no
+     * earlier one go, so it is replaced as soon as the time is known.
      */
-    boolean isStale(SavedSnapshot newest, long position) {
+    boolean isStale(List<SavedSnapshot> saved, long position) {
+        SavedSnapshot newest = saved.getLast();
         long age = ageOf(newest.id());
         long events = position - newest.position();
         return newest.id().release() != SnapshotId.RELEASE
                 || age > DAY_MILLIS
+                || (mayExpire && age > 0 && repeatsDate(saved, saved.size() - 1))
                 || events > EVENTS_BETWEEN_SNAPSHOTS_MAX
                 || (events > 0 && (age > periodMillis() || (mayExpire && isAhead(newest))));
     }
@@ -42,8 +45,7 @@ record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
     int expiredAmong(List<SavedSnapshot> saved) {
         int base = 0;
         for (int next = 1; mayExpire && next < saved.size(); next++) {
-            // One that repeats a date was taken at an unknown time, perhaps inside the window.
-            if (saved.get(next).id().begunMillis() == saved.get(next - 1).id().begunMillis()) {
+            if (repeatsDate(saved, next)) {
                 continue;
             }
             if (!isReplaced(saved.get(next - 1), saved.get(next))) {
@@ -52,6 +54,13 @@ record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
             base = next;
         }
         return base;
+    }
+
+    /** Such a one was taken at an unknown time, perhaps inside the window. */
+    private static boolean repeatsDate(List<SavedSnapshot> saved, int index) {
+        return index > 0
+                && saved.get(index).id().begunMillis()
+                        == saved.get(index - 1).id().begunMillis();
     }
 
     /** Slow clocks may have dated the next one, which is in truth no older than this. */

@@ -129,7 +129,7 @@ final class TenantBackup {
             }
             // Without a sure time the new one would be as stale.
             if (context.directory().sureMillis().isPresent()
-                    && retention.isStale(listing.saved().getLast(), home == null ? 0 : home.position())) {
+                    && retention.isStale(listing.saved(), home == null ? 0 : home.position())) {
                 return Step.RENEW;
             }
         }

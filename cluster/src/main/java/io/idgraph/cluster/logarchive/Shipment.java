@@ -75,7 +75,7 @@ final class Shipment {
      * quorum. One that is merely cut off must still save its last records.
      */
     private CompletableFuture<?> confirmUnpurged() {
-        if (!shard.group().isLeader() || senders.values().stream().anyMatch(Sender::hasPurgedRecords)) {
+        if (!shard.leads() || senders.values().stream().anyMatch(Sender::hasPurgedRecords)) {
             return CompletableFuture.failedFuture(ServiceException.tryOtherNode());
         }
         return context.directory().lateMillis() - ledAtMillis > UNCONFIRMED_MILLIS_MAX

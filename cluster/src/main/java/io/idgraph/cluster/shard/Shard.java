@@ -103,6 +103,11 @@ public final class Shard implements StateMachine {
         return Objects.requireNonNull(group);
     }
 
+    /** False too once this replica has left the node. */
+    public boolean leads() {
+        return group != null && group.isLeader();
+    }
+
     /** A write set may have waited for its turn until after this replica was closed. */
     public void announceCommits() {
         if (group == null) {

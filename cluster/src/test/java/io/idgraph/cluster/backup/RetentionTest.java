@@ -28,9 +28,19 @@ class RetentionTest {
     }
 
     @Test
+    void soAnIdleTenantGetsADatedOneOnceTheTimeIsKnown() {
+        List<SavedSnapshot> saved = List.of(snapshot(300, 1), snapshot(300, 2));
+
+        assertThat(weekUpTo(301, false).isStale(saved, 2)).isFalse();
+        assertThat(weekUpTo(301, true).isStale(saved, 2)).isTrue();
+        assertThat(weekUpTo(301, true).isStale(List.of(snapshot(299, 1), snapshot(300, 2)), 2))
+                .isFalse();
+    }
+
+    @Test
     void onlyMostClocksCanSayThatASnapshotIsFromTheFuture() {
-        assertThat(weekUpTo(100, false).isStale(snapshot(300, 1), 2)).isFalse();
-        assertThat(weekUpTo(100, true).isStale(snapshot(300, 1), 2)).isTrue();
+        assertThat(weekUpTo(100, false).isStale(List.of(snapshot(300, 1)), 2)).isFalse();
+        assertThat(weekUpTo(100, true).isStale(List.of(snapshot(300, 1)), 2)).isTrue();
     }
 
     private static Retention weekUpTo(int day, boolean isSure) {
