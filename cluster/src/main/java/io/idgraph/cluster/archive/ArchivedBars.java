@@ -134,6 +134,16 @@ public record ArchivedBars(Archive archive, long cluster, long lineage) {
                 .thenApply(chain -> chain.flawsAfter(position));
     }
 
+    /** Why changes after a position are missing at the end, which no chain shows. Only the folder's extent knows of those. */
+    public CompletableFuture<Optional<String>> lostEndAfter(long position) {
+        CompletableFuture<ArchivedExtent.Ends> ends = new ArchivedExtent(archive, cluster).fetch();
+        return Archive.flawIn(ends).thenCompose(flaw -> {
+            long recorded = flaw.isEmpty() ? ends.join().removals().getOrDefault(lineage, 0L) : 0;
+            return chain().thenApply(chain -> Optional.of("the archive lacks its removals up to position " + recorded)
+                    .filter(_ -> recorded > Math.max(position, chain.furthest())));
+        });
+    }
+
     /** Joins the small objects at the end, if they are many. It deletes only what it has copied, so two writers lose nothing. */
     public CompletableFuture<Void> joinSmall(List<Name> names, RandomGenerator random) {
         List<Name> small = names.reversed().stream()

@@ -2,6 +2,9 @@ package io.idgraph.cluster.archive;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -22,9 +25,13 @@ public record ArchivedExtent(Archive archive, long cluster) {
     private static final Predicate<String> IS_RECORD =
             Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16}){2}").asMatchPredicate();
 
-    /** No log object has been pruned that is dated past the bound, and no snapshot in favour of one that is. */
-    public record Ends(LogExtent log, long unprunedFromMillis) {
-        public static final Ends UNKNOWN = new Ends(LogExtent.UNKNOWN, Long.MAX_VALUE);
+    /**
+     * No log object has been pruned that is dated past the bound, and no snapshot in favour of one that is.
+     *
+     * @param removals by lineage, the position of its newest {@link ArchivedBars}. Since the third level
+     */
+    public record Ends(LogExtent log, long unprunedFromMillis, SortedMap<Long, Long> removals) {
+        public static final Ends UNKNOWN = new Ends(LogExtent.UNKNOWN, Long.MAX_VALUE, new TreeMap<>());
     }
 
     /** Unknown if the folder never had one. It fails if the record is lost or damaged. */
@@ -36,7 +43,9 @@ public record ArchivedExtent(Archive archive, long cluster) {
     public CompletableFuture<Void> save(Ends ends, RandomGenerator random) {
         String name = folder() + ArchivePaths.number(ends.log().total()) + "-"
                 + ArchivePaths.number(ends.unprunedFromMillis()) + "-" + ArchivePaths.number(random.nextLong());
-        return archive.put(name, ends.log().writeTo(new ByteWriter().u8(FORMAT)).i64(ends.unprunedFromMillis()));
+        ByteWriter out = ends.log().writeTo(new ByteWriter().u8(FORMAT)).i64(ends.unprunedFromMillis());
+        ends.removals().forEach((lineage, position) -> out.i64(lineage).varint(position));
+        return archive.put(name, out);
     }
 
     /** From now on, a folder without a record counts as damaged. */
@@ -70,10 +79,18 @@ public record ArchivedExtent(Archive archive, long cluster) {
         }
         return records.isEmpty()
                 ? completedFuture(Ends.UNKNOWN)
-                : archive.get(records.getLast()).thenApply(in -> {
-                    in.requireVersion("the extent of the archived log", FORMAT);
-                    return new Ends(LogExtent.read(in), children.contains(KEPT) ? in.i64() : Long.MAX_VALUE);
-                });
+                : archive.get(records.getLast()).thenApply(in -> read(in, children.contains(KEPT)));
+    }
+
+    private static Ends read(ByteReader in, boolean isKept) {
+        in.requireVersion("the extent of the archived log", FORMAT);
+        LogExtent log = LogExtent.read(in);
+        long bound = in.i64();
+        SortedMap<Long, Long> removals = new TreeMap<>();
+        while (in.hasMore()) {
+            removals.put(in.i64(), in.varint());
+        }
+        return new Ends(log, isKept ? bound : Long.MAX_VALUE, removals);
     }
 
     private List<String> recordsAmong(List<String> children) {

@@ -30,6 +30,9 @@ final class BarKeeper {
     /** By lineage, the position through which the archive has every change. */
     private final Map<Long, Long> saved = new HashMap<>();
 
+    /** By lineage, the position of the newest object. */
+    private final Map<Long, Long> ends = new HashMap<>();
+
     private boolean isBusy;
 
     BarKeeper(BackupContext context, Archives.Destination destination) {
@@ -41,6 +44,10 @@ final class BarKeeper {
     long archivedTo(long lineage, LogSurvey.@Nullable Home home) {
         long through = saved.getOrDefault(lineage, 0L);
         return home != null && home.barsChangedAt() <= through ? home.position() : through;
+    }
+
+    Map<Long, Long> ends() {
+        return Map.copyOf(ends);
     }
 
     void update(LogSurvey survey) {
@@ -103,11 +110,18 @@ final class BarKeeper {
     private CompletableFuture<Void> fill(TenantEntry tenant, BarsChain chain, long through) {
         long lineage = tenant.lineage().id();
         var copy = new Copy(tenant, chain, through);
+        noteEnd(lineage, chain.furthest());
         if (chain.completeThrough() < chain.furthest()) {
             saved.put(lineage, chain.completeThrough());
         }
         return (copy.after >= through ? completedFuture(null) : copy.from(0, new ByteWriter()))
                 .thenRun(() -> saved.merge(lineage, through, Math::max));
+    }
+
+    private void noteEnd(long lineage, long position) {
+        if (position > 0) {
+            ends.merge(lineage, position, Math::max);
+        }
     }
 
     private ArchivedBars folderOf(TenantEntry tenant) {
@@ -144,7 +158,7 @@ final class BarKeeper {
                 ArchivedBars.writePage(page.bars(), pages);
             }
             if (page.nextKey() == Keys.END) {
-                return add(ArchivedBars.kindOf(pages), pages);
+                return add(ArchivedBars.kindOf(pages), pages).thenRun(() -> noteEnd(tenant.lineage().id(), through));
             }
             return pages.size() < ArchivedBars.FULL_BYTES
                     ? from(page.nextKey(), pages)

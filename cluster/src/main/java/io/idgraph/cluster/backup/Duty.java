@@ -1,5 +1,7 @@
 package io.idgraph.cluster.backup;
 
+import io.idgraph.control.api.Feature;
+import java.util.Map;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives.Destination;
@@ -72,7 +74,8 @@ final class Duty {
                         .map(backup -> backup.tenant().lineage().id())
                         .collect(Collectors.toSet()));
                 eras.update(survey.highestPosition());
-                extents.update(survey.extent(), retention());
+                boolean recordsRemovals = Feature.REMOVALS_IN_EXTENT.isOnAt(context.directory().level());
+                extents.update(survey.extent(), recordsRemovals ? bars.ends() : Map.of(), retention());
             }));
         }
         if (now >= roundAt) {

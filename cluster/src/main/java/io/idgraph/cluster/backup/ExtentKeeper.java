@@ -2,6 +2,9 @@ package io.idgraph.cluster.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedExtent;
 import io.idgraph.cluster.archive.ArchivedExtent.Ends;
@@ -23,6 +26,7 @@ final class ExtentKeeper {
 
     private long savedTotal;
     private long savedBound;
+    private Map<Long, Long> savedRemovals = Map.of();
     private long unprunedFromMillis = Long.MAX_VALUE;
     private boolean isUnmarked;
     private long checkAt = Long.MIN_VALUE;
@@ -48,10 +52,11 @@ final class ExtentKeeper {
         checkAt = Long.MIN_VALUE;
     }
 
-    void update(LogExtent surveyed, Retention retention) {
+    void update(LogExtent surveyed, Map<Long, Long> removals, Retention retention) {
         long bound = (Math.max(0, retention.nowMillis() - retention.keepMillis()) / LEAD_MILLIS + 2) * LEAD_MILLIS;
         boolean isDue = surveyed.total() != savedTotal
                 || bound != savedBound
+|| !removals.equals(savedRemovals)
                 || context.loop().millis() >= checkAt;
         if (isBusy || !isDue) {
             return;
@@ -64,7 +69,9 @@ final class ExtentKeeper {
             long before = known.unprunedFromMillis() == Ends.UNKNOWN.unprunedFromMillis()
                     ? (surveyed.total() == 0 ? 0 : retention.nowMillis())
                     : known.unprunedFromMillis();
-            var next = new Ends(known.log().raisedTo(surveyed), Math.max(before, bound));
+            SortedMap<Long, Long> raised = new TreeMap<>(known.removals());
+            removals.forEach((lineage, position) -> raised.merge(lineage, position, Math::max));
+            var next = new Ends(known.log().raisedTo(surveyed), Math.max(before, bound), raised);
             unprunedFromMillis = next.unprunedFromMillis();
             return isMarked && next.equals(known) ? completedFuture(null) : replaceWith(next);
         });
@@ -77,6 +84,7 @@ final class ExtentKeeper {
                     if (failure == null) {
                         savedTotal = surveyed.total();
                         savedBound = bound;
+savedRemovals = removals;
                         checkAt = context.loop().millis() + CHECK_MILLIS;
                     }
                 });

@@ -39,6 +39,7 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
     /** Why some cannot be applied. */
     CompletableFuture<Optional<String>> flawAfter(@Nullable Prefix kept, @Nullable HomeRemains home) {
         long after = keptOf(kept, home);
+        long known = home == null || verdict().isForked() ? after : Math.max(after, home.certainPosition());
         List<String> flaws = new ArrayList<>();
         if ((!verdict().isSound() && verdict().furthest() > after)
                 || (!tenant.isListedAsLost() && mayLackFormer(kept, home))) {
@@ -51,7 +52,8 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                 .thenCompose(folders -> Sweep.over(
                         folders,
                         1,
-                        folder -> patience.with(() -> folder.flawsAfter(after)).thenAccept(flaws::addAll)))
+                        folder -> patience.with(() -> folder.flawsAfter(after)).thenAccept(flaws::addAll)
+ .thenCompose(_ -> patience.with(() -> folder.lostEndAfter(known))).thenAccept(flaw -> flaw.ifPresent(flaws::add))))
                 .thenCompose(_ -> home != null && leavesForkFor(kept)
                         ? flawOfFork(home, after)
                         : completedFuture(Optional.<String>empty()))

@@ -2,6 +2,7 @@ package io.idgraph.cluster.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.Consumer;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.TenantFolder;
@@ -20,20 +21,36 @@ import java.util.function.Function;
 /**
  * The removals that only the archived log or a snapshot has, for a restore that stops short of them. Only the rules know
  * whom an erasure took, so the tenant is built as it last was, read, and given up.
+ *
+ * @param onLoss hears why some are neither there nor among the archived removals
  */
-record LatestRemovals(RestoreJob.Tools tools, Patience patience, Origin origin, Function<Origin, StandInBuild> builds) {
+record LatestRemovals(RestoreJob.Tools tools, Patience patience, Origin origin, Function<Origin, StandInBuild> builds, Consumer<String> onLoss) {
     /** @param run follows the origin's base */
     CompletableFuture<List<Bars>> past(long position, ArchivedRun run) {
         TenantFolder latest = origin.latest().folder();
         boolean isUnbroken = origin.base().folder().equals(latest) && run.end() >= origin.furthest();
-        if (origin.latest().isLone() || (isUnbroken && position >= run.end())) {
+        if (origin.latest().isLone()) {
             return completedFuture(List.of());
         }
-        var archived = new ArchivedBars(origin.search().archive(), latest.cluster(), latest.lineage());
-        return patience.with(archived::completeThrough).thenCompose(complete -> {
+        if (isUnbroken && position >= run.end()) {
+            return noteLossPast(run).thenApply(_ -> List.of());
+        }
+        return patience.with(archived()::completeThrough).thenCompose(complete -> {
             long after = Math.max(position, complete);
-            return isUnbroken ? along(run, after) : alongOwnLog(after);
+            return isUnbroken ? noteLossPast(run).thenCompose(_ -> along(run, after)) : alongOwnLog(after);
         });
+    }
+
+    private ArchivedBars archived() {
+        TenantFolder latest = origin.latest().folder();
+        return new ArchivedBars(origin.search().archive(), latest.cluster(), latest.lineage());
+    }
+
+    /** Whatever took the end of the log may have taken that of the removals too. */
+    private CompletableFuture<Void> noteLossPast(ArchivedRun run) {
+        return run.flaw() == null
+                ? completedFuture(null)
+                : patience.with(() -> archived().lostEndAfter(run.end())).thenAccept(loss -> loss.ifPresent(onLoss));
     }
 
     private CompletableFuture<List<Bars>> along(ArchivedRun run, long after) {
@@ -53,7 +70,7 @@ record LatestRemovals(RestoreJob.Tools tools, Patience patience, Origin origin, 
         return origin.search()
                 .newest()
                 .thenCompose(newest -> newest.withOwnLog(
-                        tools, run -> run.end() > after ? read(newest, run, after) : completedFuture(List.<Bars>of())));
+                        tools, run -> noteLossPast(run).thenCompose(_ -> run.end() > after ? read(newest, run, after) : completedFuture(List.<Bars>of()))));
     }
 
     private CompletableFuture<List<Bars>> read(Origin newest, ArchivedRun run, long after) {

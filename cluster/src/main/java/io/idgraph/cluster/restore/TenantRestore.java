@@ -278,7 +278,8 @@ final class TenantRestore {
         if (log == null || hasSourceItself) {
             return CompletableFuture.completedFuture(null);
         }
-        return new LatestRemovals(tools, patience, origin, newest -> newBuild(newest, name))
+        List<String> lost = new ArrayList<>();
+        return new LatestRemovals(tools, patience, origin, newest -> newBuild(newest, name), lost::add)
                 .past(Math.min(to, log.end()), log)
                 .thenAccept(pages -> removals.add(origin.bars().size(), (_, taker) -> Sweep.over(pages, 1, taker)))
                 .exceptionally(thrown -> {
@@ -292,7 +293,8 @@ final class TenantRestore {
                     }
                     acceptLostErasures("its last erasures could not be worked out from its log: " + cause.getMessage());
                     return null;
-                });
+                })
+                .thenRun(() -> lost.forEach(why -> acceptLostErasures(why + ", so those whom they erased would come back")));
     }
 
     private CompletableFuture<Void> addArchivedWitness(long era) {

@@ -19,6 +19,9 @@ public enum Feature {
     /** The archive's objects with identifiers begin as drafts, which the pruner can abort. */
     FENCED_UPLOADS(Levels.THIRD),
 
+    /** A folder's extent has the end of each tenant's removals. */
+    REMOVALS_IN_EXTENT(Levels.THIRD),
+
     /** A request to recover a tenant can accept that erasures are lost. */
     LOST_ERASURES_CONSENT(Levels.THIRD),
 
