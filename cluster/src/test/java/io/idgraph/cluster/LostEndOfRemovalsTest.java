@@ -53,7 +53,10 @@ class LostEndOfRemovalsTest {
 
         assertThat(target.failureOf(withYes(request))).contains("removals", "--accept-lost-erasures");
 
-        assertThat(target.run(request.acceptingLostErasures()).results().getFirst().losses())
+        assertThat(target.run(request.acceptingLostErasures())
+                        .results()
+                        .getFirst()
+                        .losses())
                 .anyMatch(loss -> loss.contains("removals"));
         assertThat(served(target, "shop", "ada", "bob", "eve")).containsExactly("bob", "eve");
     }

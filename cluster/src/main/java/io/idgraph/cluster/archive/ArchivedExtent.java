@@ -2,13 +2,13 @@ package io.idgraph.cluster.archive;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;

@@ -158,7 +158,8 @@ final class BarKeeper {
                 ArchivedBars.writePage(page.bars(), pages);
             }
             if (page.nextKey() == Keys.END) {
-                return add(ArchivedBars.kindOf(pages), pages).thenRun(() -> noteEnd(tenant.lineage().id(), through));
+                return add(ArchivedBars.kindOf(pages), pages)
+                        .thenRun(() -> noteEnd(tenant.lineage().id(), through));
             }
             return pages.size() < ArchivedBars.FULL_BYTES
                     ? from(page.nextKey(), pages)

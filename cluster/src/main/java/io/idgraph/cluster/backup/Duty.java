@@ -1,13 +1,12 @@
 package io.idgraph.cluster.backup;
 
-import io.idgraph.control.api.Feature;
-import java.util.Map;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.Archives.Destination;
 import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.cluster.archive.SnapshotId;
 import io.idgraph.cluster.snapshot.Patience;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
@@ -15,6 +14,7 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -74,7 +74,8 @@ final class Duty {
                         .map(backup -> backup.tenant().lineage().id())
                         .collect(Collectors.toSet()));
                 eras.update(survey.highestPosition());
-                boolean recordsRemovals = Feature.REMOVALS_IN_EXTENT.isOnAt(context.directory().level());
+                boolean recordsRemovals =
+                        Feature.REMOVALS_IN_EXTENT.isOnAt(context.directory().level());
                 extents.update(survey.extent(), recordsRemovals ? bars.ends() : Map.of(), retention());
             }));
         }

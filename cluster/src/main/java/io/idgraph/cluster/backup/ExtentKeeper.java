@@ -2,9 +2,6 @@ package io.idgraph.cluster.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.idgraph.cluster.archive.Archive;
 import io.idgraph.cluster.archive.ArchivedExtent;
 import io.idgraph.cluster.archive.ArchivedExtent.Ends;
@@ -13,6 +10,9 @@ import io.idgraph.cluster.archive.LogExtent;
 import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.rpc.Futures;
 import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps the {@link ArchivedExtent} up with the surveys, and ahead of pruning. What fails waits for the next survey. */
@@ -56,7 +56,7 @@ final class ExtentKeeper {
         long bound = (Math.max(0, retention.nowMillis() - retention.keepMillis()) / LEAD_MILLIS + 2) * LEAD_MILLIS;
         boolean isDue = surveyed.total() != savedTotal
                 || bound != savedBound
-|| !removals.equals(savedRemovals)
+                || !removals.equals(savedRemovals)
                 || context.loop().millis() >= checkAt;
         if (isBusy || !isDue) {
             return;
@@ -84,7 +84,7 @@ final class ExtentKeeper {
                     if (failure == null) {
                         savedTotal = surveyed.total();
                         savedBound = bound;
-savedRemovals = removals;
+                        savedRemovals = removals;
                         checkAt = context.loop().millis() + CHECK_MILLIS;
                     }
                 });

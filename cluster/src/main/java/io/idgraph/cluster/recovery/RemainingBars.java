@@ -52,8 +52,10 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                 .thenCompose(folders -> Sweep.over(
                         folders,
                         1,
-                        folder -> patience.with(() -> folder.flawsAfter(after)).thenAccept(flaws::addAll)
- .thenCompose(_ -> patience.with(() -> folder.lostEndAfter(known))).thenAccept(flaw -> flaw.ifPresent(flaws::add))))
+                        folder -> patience.with(() -> folder.flawsAfter(after))
+                                .thenAccept(flaws::addAll)
+                                .thenCompose(_ -> patience.with(() -> folder.lostEndAfter(known)))
+                                .thenAccept(flaw -> flaw.ifPresent(flaws::add))))
                 .thenCompose(_ -> home != null && leavesForkFor(kept)
                         ? flawOfFork(home, after)
                         : completedFuture(Optional.<String>empty()))

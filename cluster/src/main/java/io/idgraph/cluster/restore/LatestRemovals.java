@@ -2,7 +2,6 @@ package io.idgraph.cluster.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.Consumer;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.archive.ArchivedBars;
 import io.idgraph.cluster.archive.TenantFolder;
@@ -16,6 +15,7 @@ import io.idgraph.graph.state.Bars;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -24,7 +24,12 @@ import java.util.function.Function;
  *
  * @param onLoss hears why some are neither there nor among the archived removals
  */
-record LatestRemovals(RestoreJob.Tools tools, Patience patience, Origin origin, Function<Origin, StandInBuild> builds, Consumer<String> onLoss) {
+record LatestRemovals(
+        RestoreJob.Tools tools,
+        Patience patience,
+        Origin origin,
+        Function<Origin, StandInBuild> builds,
+        Consumer<String> onLoss) {
     /** @param run follows the origin's base */
     CompletableFuture<List<Bars>> past(long position, ArchivedRun run) {
         TenantFolder latest = origin.latest().folder();
@@ -70,7 +75,11 @@ record LatestRemovals(RestoreJob.Tools tools, Patience patience, Origin origin, 
         return origin.search()
                 .newest()
                 .thenCompose(newest -> newest.withOwnLog(
-                        tools, run -> noteLossPast(run).thenCompose(_ -> run.end() > after ? read(newest, run, after) : completedFuture(List.<Bars>of()))));
+                        tools,
+                        run -> noteLossPast(run)
+                                .thenCompose(_ -> run.end() > after
+                                        ? read(newest, run, after)
+                                        : completedFuture(List.<Bars>of()))));
     }
 
     private CompletableFuture<List<Bars>> read(Origin newest, ArchivedRun run, long after) {

@@ -294,7 +294,8 @@ final class TenantRestore {
                     acceptLostErasures("its last erasures could not be worked out from its log: " + cause.getMessage());
                     return null;
                 })
-                .thenRun(() -> lost.forEach(why -> acceptLostErasures(why + ", so those whom they erased would come back")));
+                .thenRun(() ->
+                        lost.forEach(why -> acceptLostErasures(why + ", so those whom they erased would come back")));
     }
 
     private CompletableFuture<Void> addArchivedWitness(long era) {
