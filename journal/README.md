@@ -206,3 +206,5 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 ## Model-labelled reviews of 0.6.0
 
 - [review-impossible-faults](review-impossible-faults.md): a second reading of the faults that were said to have no fix.
+- [review-0.6.0-restores](review-0.6.0-restores.md): backups, restores and power losses for 0.6.0.
+- [review-0.6.0-retries](review-0.6.0-retries.md): retries and remade names.
