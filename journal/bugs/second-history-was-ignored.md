@@ -31,5 +31,9 @@ Both ends of a handshake that shows a fork tell their control group, which holds
 The first plan was that only the side which has skipped the other's version holds. That is the rolled-back side only while the lost history had no elections. Each election leaps as far as a doubt does, so after a few
 the lost history is ahead, and only its nodes can tell. That plan would then have stopped the sound side, and left the other serving. The refused end now learns the objection's kind, which the transport already sent.
 
-- **Cost:** an unmarked clone that reaches production stops it, until it is stopped and the operator vouches.
+Holding both sides always was too much. `RestoreBesideTest` has three dead founders return on old snapshots beside a cluster that has long replaced them, and demands that this cluster goes on. It stopped. A control
+group can only have lost history through a doubt or a restore, so a side that has had neither now goes on.
+
+- **Cost:** an unmarked clone that reaches production stops it if that has ever lost power or been restored, until the clone is stopped and the operator vouches. To spare those too, the handshake would have to say at
+  which version each side last had a doubt. That was not built.
 - **Tests:** `UnmarkedSnapshotsTest.itServesNothingUntilTheArchiveHasAnswered`, `AwaitedArchiveTest`, and `UnarchivedRollbackTest.aSecondHomeIsNoticed`, with and without elections.

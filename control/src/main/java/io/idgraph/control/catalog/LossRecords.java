@@ -62,6 +62,11 @@ public final class LossRecords {
         return versionAtLoss;
     }
 
+    /** False if most of the control group's disks have never been in doubt, so that none of its history can be lost. */
+    public boolean mayHaveGoneBack() {
+        return versionAtLoss != 0 || lastEnded != 0;
+    }
+
     /** Nothing has served since a restore whose census is open, so the version before that one still counts. */
     void noteLoss(long version, int level, BackupSetting backup) {
         if (level >= Levels.SECOND && !holdsAllTenants()) {

@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Has the control group hold all tenants once a handshake shows a second history. Both ends do so, since the one that can
- * tell may be the one that has lost nothing. A side without a control group has not leapt, and goes on.
+ * tell may be the one that has lost nothing. A side goes on if it has no control group, or one that cannot have gone back.
  */
 public final class ForkWatch {
     static final String REFUSAL =
@@ -43,6 +43,7 @@ public final class ForkWatch {
         String node = LoopIds.nodeOf(peer);
         Catalog catalog = copy.catalog();
         if (Feature.HISTORY_HOLDS.isOnAt(catalog.level())
+                && catalog.losses().mayHaveGoneBack()
                 && !catalog.losses().holds().forkedNodes().contains(node)
                 && beingReported.add(node)) {
             loop.execute(() -> Futures.whenDone(
