@@ -138,7 +138,9 @@ public final class TenantCommand {
 
         @Override
         int exitCodeOf(JsonNode answer) {
-            return Removal.OF_QUOTA.report(answer, terminal);
+            // An old quota leaks nothing, so a node that is down must not fail the script that sets a new one.
+            Removal.OF_QUOTA.report(answer, terminal);
+            return super.exitCodeOf(answer);
         }
     }
 
