@@ -49,6 +49,19 @@ final class BatchSender {
         return results;
     }
 
+    /** In one request, or else not at all: it is empty if a node or a proxy finds that too large. */
+    Optional<List<Result>> sendWhole(List<byte[]> events) {
+        try {
+            return Optional.of(
+                    Json.read(exchange.apply(lines(events)), Results.class).results());
+        } catch (IdgraphException e) {
+            if (e.status() != 413) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
     /** Whether so many events, with so many bytes of JSON, go in one request. */
     static boolean fitOneRequest(int events, long bytes) {
         return events <= EVENTS_MAX && bytes + events <= TARGET_BYTES;

@@ -34,6 +34,11 @@ public final class Reversal {
         /** In as few requests as it can. */
         List<Result> send(List<Event> events);
 
+        /** In one request. It is empty if that was refused as too large. */
+        default Optional<List<Result>> sendWhole(List<Event> events) {
+            return Optional.of(send(events));
+        }
+
         List<Optional<String>> profileIds(List<String> identifiers);
 
         /** Of the identifier's profile. There are none if it is unknown. */
@@ -192,27 +197,44 @@ public final class Reversal {
             return false;
         }
         String id = Revert.ID_OF_WELD + graph.position();
-        List<Event> request = new ArrayList<>();
-        long requestBytes = 0;
+        boolean hasCut = false;
+        List<Welds.Retrial> request = new ArrayList<>();
+        int count = 0;
         for (Welds.Retrial retrial : retrials) {
-            List<Event> events = eventsOf(retrial, id);
-            long bytes =
-                    events.stream().mapToLong(event -> Json.write(event).length).sum();
-            if (!sendersArePaused && !BatchSender.fitOneRequest(events.size(), bytes)) {
-                needingPause.add(retrial.member());
-                continue;
-            }
-            int count = request.size() + events.size();
-            if (count > PER_REQUEST || !BatchSender.fitOneRequest(count, requestBytes + bytes)) {
-                send(List.copyOf(request));
+            int more = eventsOf(retrial, id).size();
+            if (count + more > PER_REQUEST && !request.isEmpty()) {
+                hasCut |= cutTogether(request, id);
                 request.clear();
-                requestBytes = 0;
+                count = 0;
             }
-            request.addAll(events);
-            requestBytes += bytes;
-            retrial.welds().forEach(weld -> rejudged.add(weld.pair()));
+            request.add(retrial);
+            count += more;
         }
-        return !send(request).isEmpty();
+        return cutTogether(request, id) || hasCut;
+    }
+
+    /** A request that is too large, here or for a proxy, is halved only between profiles. */
+    private boolean cutTogether(List<Welds.Retrial> retrials, String id) {
+        List<Event> events =
+                retrials.stream().flatMap(each -> eventsOf(each, id).stream()).toList();
+        Optional<List<Result>> answers = sendersArePaused ? Optional.of(graph.send(events)) : sendWhole(events);
+        if (answers.isPresent()) {
+            isComplete &= answers.get().stream().allMatch(Result::isSaved);
+            retrials.forEach(each -> each.welds().forEach(weld -> rejudged.add(weld.pair())));
+            return true;
+        }
+        if (retrials.size() == 1) {
+            needingPause.add(retrials.get(0).member());
+            return false;
+        }
+        int half = retrials.size() / 2;
+        boolean hasCut = cutTogether(retrials.subList(0, half), id);
+        return cutTogether(retrials.subList(half, retrials.size()), id) || hasCut;
+    }
+
+    private Optional<List<Result>> sendWhole(List<Event> events) {
+        long bytes = events.stream().mapToLong(event -> Json.write(event).length).sum();
+        return BatchSender.fitOneRequest(events.size(), bytes) ? graph.sendWhole(events) : Optional.empty();
     }
 
     private List<Result> send(List<Event> events) {

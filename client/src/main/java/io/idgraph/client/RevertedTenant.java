@@ -26,6 +26,11 @@ record RevertedTenant(Tenant tenant) implements Reversal.Graph {
     }
 
     @Override
+    public Optional<List<Result>> sendWhole(List<Event> events) {
+        return tenant.sendWhole(events);
+    }
+
+    @Override
     public List<Optional<String>> profileIds(List<String> identifiers) {
         Request request = Request.of("POST", "resolve").withJson(new Tenant.Wanted(identifiers, false, null));
         try {

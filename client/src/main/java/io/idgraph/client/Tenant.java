@@ -142,6 +142,14 @@ public final class Tenant {
         return send(EventFormat.NATIVE.request().with("profiles", true), events);
     }
 
+    /** See {@link BatchSender#sendWhole}. */
+    Optional<List<Result>> sendWhole(List<Event> events) {
+        Optional<List<Result>> results = sender(EventFormat.NATIVE.request())
+                .sendWhole(events.stream().map(Json::write).toList());
+        results.ifPresent(all -> all.forEach(result -> observe(result.position())));
+        return results;
+    }
+
     private List<Result> send(Request request, List<Event> events) {
         List<Result> results =
                 sender(request).send(events.stream().map(Json::write).toList());

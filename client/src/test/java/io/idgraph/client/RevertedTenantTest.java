@@ -18,6 +18,18 @@ class RevertedTenantTest {
     private final FakeNode node = new FakeNode();
 
     @Test
+    void aRetrialThatIsRefusedAsTooLargeIsNotSentInHalves() {
+        node.behaviour = call -> call.body().lines().count() > 1
+                ? new Reply(413, "too large", "0", false)
+                : Reply.ok("{'results':[{'status':'applied','position':1}]}");
+        var hold = new Event("hold", "revert-weld-1", null, List.of("cookie:1", "cookie:2"));
+        var tenant = new RevertedTenant(node.client().build().tenant("shop"));
+
+        assertThat(tenant.sendWhole(List.of(hold, hold))).isEmpty();
+        assertThat(tenant.sendWhole(List.of(hold))).isPresent();
+    }
+
+    @Test
     void lookupsThatExceedTheWholeQuotaGoInParts() {
         node.behaviour = call -> {
             List<String> profiles = Pattern.compile("cookie:\\d")

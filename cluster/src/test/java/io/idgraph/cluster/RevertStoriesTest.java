@@ -102,6 +102,12 @@ class RevertStoriesTest extends RevertStory {
         checkThatItWaitsForAPause(25, "~".repeat(480));
     }
 
+    @Test
+    void norAmongFewerBehindAProxyThatTakesOnlySmallRequests() {
+        graph.eventsPerRequest = 100;
+        checkThatItWaitsForAPause(10, "");
+    }
+
     private void checkThatItWaitsForAPause(int browsersOfEach, String padding) {
         graph.link(GOOD, "login:cy", "email:cy@gmail.com", BROWSER);
         graph.link(GOOD, EVE, BROWSER);

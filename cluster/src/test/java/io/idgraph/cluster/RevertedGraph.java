@@ -51,9 +51,8 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     static final int GOOD = 7;
     static final int BAD = 8;
 
-    private static final int PER_REQUEST = 10_000;
-
     long keptFrom = 1;
+    int eventsPerRequest = 10_000;
     Runnable betweenEventsOfRevert = this::repair;
     Runnable betweenRequestsOfRevert = () -> {};
 
@@ -195,11 +194,16 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
         List<Result> results = new ArrayList<>();
         for (var event : events) {
             results.add(sendOne(event));
-            if (results.size() % PER_REQUEST == 0 || results.size() == events.size()) {
+            if (results.size() % eventsPerRequest == 0 || results.size() == events.size()) {
                 betweenRequestsOfRevert.run();
             }
         }
         return results;
+    }
+
+    @Override
+    public Optional<List<Result>> sendWhole(List<io.idgraph.client.Event> events) {
+        return events.size() > eventsPerRequest ? Optional.empty() : Optional.of(send(events));
     }
 
     @Override
