@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The unlinks that undo a range of a tenant's log. Planning them reads the log and changes nothing. */
 public final class Revert {
@@ -197,10 +198,14 @@ public final class Revert {
         return hasEarlierEnds;
     }
 
-    /** A pair that linked after the range owes that to a confirmation anywhere in it. */
-    boolean isCovered(Wrong pair, RevertEnd end) {
+    /**
+     * A pair that linked after the range owes that to a confirmation anywhere in it.
+     *
+     * @param senders the keys that held or linked it in the range, with null for the cluster itself
+     */
+    boolean isCovered(Wrong pair, Set<@Nullable String> senders, RevertEnd end) {
         return pair.position() <= last
-                ? end.covers(pair.since(), pair.position(), range.keyId())
+                ? !senders.isEmpty() && senders.stream().allMatch(key -> end.covers(pair.since(), pair.position(), key))
                 : end.covers(first, last, range.keyId());
     }
 

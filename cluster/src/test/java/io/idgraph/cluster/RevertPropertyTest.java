@@ -70,7 +70,7 @@ class RevertPropertyTest {
 
     /** The other key confirms nothing and repeats no wrong pair, so every difference is the revert's. */
     @Test
-    void noLoginKeepsAnEmailThatItNeverNamedAndOwesToTheRange() {
+    void noLoginKeepsAnEmailThatWouldBeAnothersWithoutTheRange() {
         for (int seed = 0; seed < SEEDS; seed++) {
             random = new SplittableRandom(seed);
             try (var opened = new RevertedGraph(Edition.CURRENT, WeakJoins.NONE);
@@ -83,14 +83,12 @@ class RevertPropertyTest {
 
     private void checkAgainst(RevertedGraph twin, int seed) {
         Set<Set<String>> wrong = new HashSet<>();
-        Set<Set<String>> right = new HashSet<>();
         for (int left = random.nextInt(4, 12); left > 0; left--) {
             String[] pair = any(2);
             if (random.nextInt(4) == 0) {
                 wrong.add(Set.of(pair));
                 graph.link(BAD, pair);
             } else if (!wrong.contains(Set.of(pair))) {
-                right.add(Set.of(pair));
                 graph.link(GOOD, pair);
                 twin.link(GOOD, pair);
             }
@@ -99,11 +97,11 @@ class RevertPropertyTest {
 
         graph.revert(range);
 
-        for (String login : ALL.subList(0, 2)) {
+        for (List<String> logins : List.of(ALL.subList(0, 2), ALL.subList(0, 2).reversed())) {
             assertThat(ALL.subList(2, 5))
                     .as(() -> story(seed, List.of(range)))
-                    .filteredOn(email -> graph.together(login, email) && !right.contains(Set.of(login, email)))
-                    .allMatch(email -> twin.together(login, email));
+                    .filteredOn(email -> twin.together(logins.getFirst(), email))
+                    .noneMatch(email -> graph.together(logins.getLast(), email));
         }
     }
 

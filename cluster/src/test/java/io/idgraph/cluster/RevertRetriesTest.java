@@ -4,6 +4,7 @@ import static io.idgraph.cluster.RevertedGraph.BAD;
 import static io.idgraph.cluster.RevertedGraph.GOOD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.client.LogRange;
 import io.idgraph.client.Reversal;
 import io.idgraph.client.Revert;
 import io.idgraph.graph.event.Op;
@@ -252,6 +253,15 @@ class RevertRetriesTest extends RevertStory {
 
         checkSecondRun(from);
         assertThat(graph.together(BOB, "cookie:c2")).isFalse();
+    }
+
+    @Test
+    void norWithoutTheKeyThatTheFirstRunNamed() {
+        long from = revertBesideACycle();
+        graph.decide(GOOD, Op.BLOCK, ADA);
+
+        assertThat(graph.revert(LogRange.ofPositions(from, from)).rejudgedPairs()).isZero();
+        assertThat(graph.together(HERS, "card:1")).isTrue();
     }
 
     private void checkSecondRunAfter(Op op, String... named) {
