@@ -43,7 +43,8 @@ final class FinishedRuns {
             }
             RevertEnd.in(entry)
                     .ifPresent(end -> plan.wrongPairs().stream()
-                            .filter(wrong -> plan.isCovered(wrong, senders.getOrDefault(names.of(wrong.pair()), Set.of()), end))
+                            .filter(wrong ->
+                                    plan.isCovered(wrong, senders.getOrDefault(names.of(wrong.pair()), Set.of()), end))
                             .forEach(wrong -> byName.merge(
                                     names.of(wrong.pair()), new Ends(end.position(), end.position()), Ends::and)));
         });

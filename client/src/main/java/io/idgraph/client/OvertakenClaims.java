@@ -22,8 +22,10 @@ final class OvertakenClaims {
     /** In the ID of such a link's hold. A later run leaves the pair alone, since somebody may have confirmed it. */
     private static final String OVERTOOK = "overtook";
 
-    static final List<String> IN_DOUBT = List.of("doubted", OVERTOOK);
-    private static final List<String> AS_IT_IS = List.of(OVERTOOK);
+    /** Such a link also loses its confirmation. */
+    static final List<String> ANOTHERS = List.of("unconfirmed", OVERTOOK);
+
+    private static final List<String> SECOND = List.of("doubted", OVERTOOK);
 
     private static final int HELD_KEPT_MAX = 10_000;
     private static final List<String> SHARED_TYPES = List.of("phone", "device", "cookie");
@@ -166,7 +168,7 @@ final class OvertakenClaims {
                 boolean isAnothers = goesToAnother(name, without, instead);
                 if (!settled.contains(name) && (isAnothers || (instead.clash(name) && !without.clash(name)))) {
                     overtakers.add(
-                            new Welds.Weld(claim.pair(), claim.position(), false, isAnothers ? IN_DOUBT : AS_IT_IS));
+                            new Welds.Weld(claim.pair(), claim.position(), false, isAnothers ? ANOTHERS : SECOND));
                 } else if (linkedLater) {
                     claims.add(claim);
                     instead.join(name);

@@ -233,7 +233,8 @@ public final class Reversal {
     }
 
     private Optional<List<Result>> sendWhole(List<Event> events) {
-        long bytes = events.stream().mapToLong(event -> Json.write(event).length).sum();
+        long bytes =
+                events.stream().mapToLong(event -> Json.write(event).length).sum();
         return BatchSender.fitOneRequest(events.size(), bytes) ? graph.sendWhole(events) : Optional.empty();
     }
 
@@ -246,7 +247,7 @@ public final class Reversal {
     private static List<Event> eventsOf(Welds.Retrial retrial, String id) {
         List<Event> events = new ArrayList<>();
         retrial.welds().stream()
-                .filter(weld -> weld.was().equals(OvertakenClaims.IN_DOUBT))
+                .filter(weld -> weld.was().equals(OvertakenClaims.ANOTHERS))
                 .forEach(weld -> events.add(FreedClaims.doubt(id, weld.pair())));
         retrial.welds()
                 .forEach(weld -> events.add(new Event("hold", Revert.idWith(id, weld.was()), null, weld.pair())));

@@ -260,7 +260,8 @@ class RevertRetriesTest extends RevertStory {
         long from = revertBesideACycle();
         graph.decide(GOOD, Op.BLOCK, ADA);
 
-        assertThat(graph.revert(LogRange.ofPositions(from, from)).rejudgedPairs()).isZero();
+        assertThat(graph.revert(LogRange.ofPositions(from, from)).rejudgedPairs())
+                .isZero();
         assertThat(graph.together(HERS, "card:1")).isTrue();
     }
 

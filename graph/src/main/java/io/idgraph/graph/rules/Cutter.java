@@ -13,6 +13,7 @@ import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
@@ -72,13 +73,15 @@ final class Cutter {
     void hold(EventCursor event) {
         RevertId id = RevertId.of(event, home.edition());
         boolean wasDeferred = id.says(Was.DEFERRED);
+        boolean isDoubted = isSixth() && id.says(Was.DOUBTED);
         forEachPair((a, b) -> {
             Claim claim = claims.of(a, b);
             if (claim != null && claim.is(Claim.CUT)) {
                 claims.hold(a, b, claim, claim.uncut());
             } else if (claim != null && !claim.isHeld()) {
                 retries.noteWaiting(a.draft());
-                claims.hold(a, b, claim, claim.partedBy(home.position()).with(Claim.DEFERRED, wasDeferred));
+                Claim held = claim.partedBy(home.position()).with(Claim.DEFERRED, wasDeferred);
+                claims.hold(a, b, claim, isDoubted ? held.with(LinkFlags.DOUBTED, true) : held);
                 removeEdge(a, b);
                 if (id.saysFirst() && Joiner.areMatched(a, b)) {
                     trustMatch(a);

@@ -390,6 +390,7 @@ public final class Model {
                 .toList();
         links.forEach(link -> claims.hold(link, HoldReason.SHARED));
         links.forEach(link -> link.deferred = event.saysItWas("deferred"));
+        links.forEach(link -> link.doubted |= event.saysItWas("doubted"));
         links.stream()
                 .filter(link -> event.saysItWas("first") && link.isOfMatches())
                 .forEach(link -> link.ends().forEach(Member::trustMatch));
