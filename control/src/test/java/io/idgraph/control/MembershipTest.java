@@ -16,6 +16,7 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes come, go and fail. */
 class MembershipTest {
@@ -60,7 +61,18 @@ class MembershipTest {
     @Test
     void aDecommissionedNodeStaysOutOnABackupFromBeforeThat() {
         cluster.up(4);
-        world.runFor(1_000); // Until it has saved that it joined, its disk is as good as a new one.
+        world.runFor(100);
+        assertStaysOutOnABackupFromNow();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is ready before its disk has saved the join", withExceptions = AssertionError.class)
+    void alsoOnOneFromTheMomentWhenItWasFirstReady() {
+        cluster.up(4);
+        assertStaysOutOnABackupFromNow();
+    }
+
+    private void assertStaysOutOnABackupFromNow() {
         Runnable restore = cluster.backUp(List.of("n3"), false);
         cluster.up(4).ask("n0", admin -> admin.decommission("n3"));
         cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
