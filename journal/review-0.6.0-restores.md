@@ -21,7 +21,8 @@ A power loss here is a kill of all nodes and the deletion of their notes. It dro
 | Unmarked snapshots beside a silent archive that then returns, with and without a later change of the catalog (e314c7d7) | No lookup gave the erased person, and none took the revoked key. The recovery and a later restore were exact |
 | Credentials that may not abort multipart uploads | The log and a snapshot were archived |
 | A damaged object of removals beside a lost end of the log | `--yes` stopped, and `--accept-lost-erasures` named the loss |
-| A sweep of 30,000 cookies that was called off after the first, with its log lost (e314c7d7) | The copy had exactly the source's identifiers |
+| A finished sweep of 1,000 cookies, with its policy withdrawn and its log lost (483ad859) | The copy had exactly the source's identifiers |
+| A sweep of 30,000 that was called off after 1,024 (483ad859) | With its log, the copy was exact. Without it, the copy lacked nothing, and the 1,024 came back, as the manual says |
 | An upload that a stand-in for S3 held back past the purge (e314c7d7) | It stored nothing |
 
 Not tried: AWS, MinIO or NFS; more than three nodes; the hold at a fork; clones' registers; a long log on S3; parts without a manifest; `ARCHIVED FROM`.
