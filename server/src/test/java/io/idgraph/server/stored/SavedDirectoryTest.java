@@ -118,7 +118,12 @@ class SavedDirectoryTest {
     @Test
     void aNodeStartedOnAnotherClustersOldDataIsTurnedAwayAndTheRestServe() throws IOException {
         Path directory = unpack(archives().getFirst());
-        new TestCluster(directory, NodeSettings.defaults()).stop();
+        var restored = new TestCluster(directory, NodeSettings.defaults());
+        // Nodes are ready before the restore has ended, and losing a disk then is losing a second one.
+        restored.adminOfEachNode()
+                .forEach(node -> TestCluster.await(
+                        () -> node.get("/readyz?caught_up=true").status() == 200));
+        restored.stop();
         Path other = unpack(archives().get(1));
         NodeProcess.markRestored(other.resolve("node-2"), null);
         Files.move(directory.resolve("node-2"), directory.resolve("replaced"));
