@@ -82,6 +82,25 @@ class StoppedUpgradeTest {
         checkUpgrade(NODES);
     }
 
+    @Test
+    void andWithoutOneOfThemOnceAnOperatorVouches() throws Exception {
+        startAtFirstLevel(false);
+        killInTurn();
+        for (int node : NODES) {
+            cluster.reboot(node);
+        }
+        List<Integer> first = List.of(0, 2);
+        for (int node : first) {
+            releases.put(node, Release.THIS);
+            cluster.start(node);
+        }
+        await(() -> (logOf(0) + logOf(2)).contains("Start node-1; or, if no disk was restored, run idgraph vouch"));
+
+        client.vouch(List.of("node-0", "node-2"));
+
+        checkUpgrade(first);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatFindsSuchPeersRunningSaysWhatToDoAndCanGoBack(boolean isOfLastRelease) throws Exception {
