@@ -208,3 +208,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [review-impossible-faults](review-impossible-faults.md): a second reading of the faults that were said to have no fix.
 - [review-0.6.0-restores](review-0.6.0-restores.md): backups, restores and power losses for 0.6.0.
 - [review-0.6.0-retries](review-0.6.0-retries.md): retries and remade names.
+- [review-0.6.0-rules](review-0.6.0-rules.md): the sixth edition, inputs and the console.
+- [review-0.6.0-revert](review-0.6.0-revert.md): what survives a revert.
+- [review-0.6.0-lease-and-clocks](review-0.6.0-lease-and-clocks.md): the lease on keys, wrong clocks and planned stops.
+- [review-0.6.0-upgrades](review-0.6.0-upgrades.md): mixed clusters, and the record of clients' requests under faults.
