@@ -276,7 +276,7 @@ test("the overview gives the remedy when most of a type's pairs are held as shar
   const { tab } = await withLinks(context, "read", visits.flat());
   await tab.sees("Many links are being held");
   assert.match(await tab.page.getByRole("status").innerText(), /phone.*weak_joins/);
-  assert.match(await tab.card("Policy").innerText(), /Weak joins\s+first/);
+  assert.match(await tab.card("Policy").innerText(), /Weak joins\s+none/);
 });
 
 test("the overview says what expires", async (context) => {
