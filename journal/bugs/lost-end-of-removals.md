@@ -20,6 +20,7 @@ These were reasoned through, and not built.
 **Cost.** About 15 bytes in the extent for each tenant that has ever had removals, and one more write of it after a survey in which they grew.
 
 **Left.** The extent follows the removals by one survey, and a loss that takes it too shows only as a lost extent. Folders from before level 3 have no such position. A restore with a whole log
-does not look, so it misses a lost last object of removals whose erasure the log had yet to get.
+does not look, so it misses a lost last object of removals whose erasure the log had yet to get. A record that adds only removals sorts at random beside the one that it replaces, so until that one is
+deleted a reader may take it.
 
 **Test.** `LostEndOfRemovalsTest`. Three of its five cases fail without the fix, and the other two guard against asking for too much.
