@@ -49,7 +49,10 @@ class FeedCallsTest {
             };
             events.add("{%sid:'e%d',ts:%d,identifiers:[%s]}".formatted(op, i, clock++, pair));
         }
-        admin.post(tenant + "/events", events.toString()).ok();
+        // All in one request would take a third of its time limit, on a busy machine.
+        for (int from = 0; from < events.size(); from += 100) {
+            admin.post(tenant + "/events", events.subList(from, from + 100).toString()).ok();
+        }
 
         Map<String, String> exported = new HashMap<>();
         List<JsonNode> lines = admin.get(tenant + "/export")
