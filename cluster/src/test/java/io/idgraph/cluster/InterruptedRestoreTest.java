@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InterruptedRestoreTest {
     private final RestoreFixture source = new RestoreFixture();
     private final TenantEntry shop = source.tenant("shop", 3);
+    private String firstRun = "";
 
     InterruptedRestoreTest() {
         source.cluster.write("n1", shop, history(0, 400));
@@ -155,9 +156,22 @@ class InterruptedRestoreTest {
     @Test
     void aSecondRunTakesOverFromOneThatIsStillGoing() {
         RestoreFixture target = halfRestored();
+        // The reads that begin now keep the first run loading while the second checks the snapshot.
+        target.store().setDelayMillisMax(20_000);
+        target.cluster.world.runFor(2_000);
+        target.store().setDelayMillisMax(20);
+        assertThat(target.cluster
+                        .call("n0", service -> service.restoreProgress(firstRun, 0))
+                        .done())
+                .isFalse();
+
         TenantEntry copy = target.restore(lone("shop", null, 2));
         target.cluster.write("n0", copy, link(1, "login:late", "cookie:late"));
 
+        assertThat(target.await("n0", firstRun).results())
+                .singleElement()
+                .extracting(RestoreProgress.Result::error)
+                .isNotNull();
         target.cluster.world.runFor(90_000);
         assertThat(target.find("shop").id()).isEqualTo(copy.id());
         assertThat(target.export(copy)).containsAll(source.export(shop));
@@ -198,10 +212,11 @@ class InterruptedRestoreTest {
     private RestoreFixture halfRestored() {
         source.loneSnapshot(shop);
         RestoreFixture target = source.elsewhere();
-        target.store().setDelayMillisMax(1_000);
-        target.begin("n2", lone("shop", null, 0));
-        assertThat(target.cluster.world.runUntil(() -> !target.tenantsInMemory().isEmpty(), 150_000))
+        firstRun = target.begin("n2", lone("shop", null, 0));
+        assertThat(target.cluster.world.runUntil(() -> !target.tenantsInMemory().isEmpty(), 50_000))
                 .isTrue();
+        // Only now, or checking the snapshot would use up the minute for which an unasked restore goes on.
+        target.store().setDelayMillisMax(1_000);
         return target;
     }
 }
