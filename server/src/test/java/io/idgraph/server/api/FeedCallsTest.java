@@ -51,7 +51,8 @@ class FeedCallsTest {
         }
         // All in one request would take a third of its time limit, on a busy machine.
         for (int from = 0; from < events.size(); from += 100) {
-            admin.post(tenant + "/events", events.subList(from, from + 100).toString()).ok();
+            admin.post(tenant + "/events", events.subList(from, from + 100).toString())
+                    .ok();
         }
 
         Map<String, String> exported = new HashMap<>();
