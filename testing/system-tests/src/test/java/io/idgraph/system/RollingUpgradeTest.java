@@ -186,6 +186,9 @@ class RollingUpgradeTest {
 
     /** The model knows only this release's rules. Under a bare cap, those of the last are the same. */
     private record PlainScript() implements Script {
+        /** Keeps millions of events within one day, since the fifth edition took a later day for a confirmation. */
+        private static final long MILLIS_PER_TICK = 2;
+
         @Override
         public List<Policy> policies() {
             return List.of(Policy.cappedAt(7), Policy.cappedAt(24));
@@ -193,7 +196,7 @@ class RollingUpgradeTest {
 
         @Override
         public Part partOf(int client) {
-            return new TinyScript(1).partOf(client);
+            return new TinyScript(1, MILLIS_PER_TICK).partOf(client);
         }
     }
 

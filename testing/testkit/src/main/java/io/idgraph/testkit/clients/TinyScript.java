@@ -10,9 +10,13 @@ import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Small requests of every op over two dozen identifiers, under changing policies. */
-public record TinyScript(long seed) implements Script {
+public record TinyScript(long seed, long millisPerTick) implements Script {
     private static final int IDENTIFIERS = 24;
     private static final int REQUEST_EVENTS_MAX = 12;
+
+    public TinyScript(long seed) {
+        this(seed, TinyWorld.MILLIS_PER_TICK);
+    }
 
     /** Lowering the cap under a dense profile is what brings up {@code edge_limit}. */
     @Override
@@ -30,7 +34,7 @@ public record TinyScript(long seed) implements Script {
 
     @Override
     public Part partOf(int client) {
-        var world = new TinyWorld(seed, client, IDENTIFIERS);
+        var world = new TinyWorld(seed, client, IDENTIFIERS, millisPerTick);
         var random = new SplittableRandom(seed + client);
         return new Part() {
             @Override

@@ -40,7 +40,7 @@ public final class TinyWorld {
     private static final long FIRST_TS = 200_000_000_000L;
 
     /** So that most identifiers see a midnight or two. */
-    private static final long MILLIS_PER_TICK = 300_000;
+    public static final long MILLIS_PER_TICK = 300_000;
 
     private static final int TS_DISORDER = 12;
     private static final int REMEMBERED_MAX = 256;
