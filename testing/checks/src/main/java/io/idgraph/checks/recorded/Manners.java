@@ -15,6 +15,10 @@ import java.util.stream.Stream;
 record Manners(JsonNode pauses, JsonNode services) {
     private static final int DEFAULT_TIMEOUT_MILLIS = 7000;
     private static final int GRACE_MILLIS = 1000;
+
+    /** A change that is overtaken later than this should have been saved by then. */
+    private static final int OVERTAKING_MILLIS_MAX = 3000;
+
     private static final Set<Integer> ALLOWED = Set.of(0, 200, 409, 410, 429, 503);
 
     void judge(Recording recording) {
@@ -35,9 +39,21 @@ record Manners(JsonNode pauses, JsonNode services) {
             }
             if (hadToBeServed(recording.tenant(), call)) {
                 recording.count("calls that had to be served");
-                recording.require(Promise.SERVING, !hasFailed(call), call::toString);
+                recording.require(Promise.SERVING, !hasFailed(call) || wasOvertaken(recording, call), call::toString);
             }
         }
+    }
+
+    /** A change of policy must not take effect after one that began later, so it can only be refused. */
+    private static boolean wasOvertaken(Recording recording, Exchange call) {
+        return call.is("policy")
+                && call.status() == 503
+                && recording.exchanges.stream()
+                        .anyMatch(later -> later.is("policy")
+                                && later.status() == 200
+                                && later.began() > call.began()
+                                && later.ended() < call.ended()
+                                && later.began() - call.began() < OVERTAKING_MILLIS_MAX);
     }
 
     private boolean isTimely(Exchange call) {
