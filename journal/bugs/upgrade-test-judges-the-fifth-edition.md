@@ -7,4 +7,4 @@
 - **How that was checked:** the fifth edition's rules ran against the model in one thread, on 12 seeds of 30,000 such events. With the test's times, which span weeks, 4 seeds differed in just this way. With all
   times inside one day, none did.
 - **Fix:** those tenants' events now lie within one day. Their ops, order, policies and checks are the same. Links across days are still checked on each side of the upgrade, by that release's own checker.
-- Nobody else has read this change yet.
+- A second reader found the checks unchanged, and one gap: no link that crosses a day now spans the upgrade.

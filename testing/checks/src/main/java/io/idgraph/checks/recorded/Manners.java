@@ -16,7 +16,7 @@ record Manners(JsonNode pauses, JsonNode services) {
     private static final int DEFAULT_TIMEOUT_MILLIS = 7000;
     private static final int GRACE_MILLIS = 1000;
 
-    /** A change that is overtaken later than this should have been saved by then. */
+    /** A change waits no longer for the control group, so it should have been saved by then. */
     private static final int OVERTAKING_MILLIS_MAX = 3000;
 
     private static final Set<Integer> ALLOWED = Set.of(0, 200, 409, 410, 429, 503);
@@ -53,7 +53,7 @@ record Manners(JsonNode pauses, JsonNode services) {
                                 && later.status() == 200
                                 && later.began() > call.began()
                                 && later.ended() < call.ended()
-                                && later.began() - call.began() < OVERTAKING_MILLIS_MAX);
+                                && later.ended() - call.began() < OVERTAKING_MILLIS_MAX);
     }
 
     private boolean isTimely(Exchange call) {
