@@ -16,6 +16,8 @@
     <module>control</module>
     <module>graph</module>
     <module>cluster</module>
+    <module>backup</module>
+    <module>node</module>
     <module>server</module>
     <module>client</module>
     <module>testing/testkit</module>

@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
       <artifactId>idgraph-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,7 +18,7 @@ import io.idgraph.control.leader.ControlMachine;
 import io.idgraph.control.leader.Coordinator;
 import io.idgraph.control.leader.FreedNames;
 import io.idgraph.control.leader.LeaderRequests;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.node.Absences;
 import io.idgraph.control.node.CatalogCopy;
 import io.idgraph.control.node.CatalogFile;
@@ -26,7 +26,6 @@ import io.idgraph.control.node.CatalogGuide;
 import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
 import io.idgraph.control.node.ForkWatch;
-import io.idgraph.control.node.Gathering;
 import io.idgraph.control.node.Heartbeats;
 import io.idgraph.control.node.KeyLease;
 import io.idgraph.control.node.LeaderlessWatch;
@@ -39,6 +38,7 @@ import io.idgraph.control.node.PeerNews;
 import io.idgraph.control.node.PeerWatch;
 import io.idgraph.control.node.Problems;
 import io.idgraph.control.node.Readiness;
+import io.idgraph.control.node.RestoreBarrier;
 import io.idgraph.control.node.RetiredCallers;
 import io.idgraph.control.node.StallSurvey;
 import io.idgraph.platform.Disk;
@@ -94,7 +94,7 @@ public final class Control {
     private final PeerWatch peers;
     private final Identity identity;
     private final IdentityScreen screen;
-    private final Gathering gathering;
+    private final RestoreBarrier gathering;
     private final RetiredCallers retiredCallers;
     private final Readiness readiness;
     private final Administration administration;
@@ -125,7 +125,7 @@ public final class Control {
         // At once, so that nothing of the new level is sent to them.
         identity.onLevelRaised(() -> screen.outdatedPeers().forEach(platform.network()::disconnect));
         copy.reportLevelTo(identity::reach);
-        gathering = new Gathering(platform, self, this.seeds, identity, copy);
+        gathering = new RestoreBarrier(platform, self, this.seeds, identity, copy);
         // After the saved addresses, so that an operator can correct those.
         new TreeMap<>(seeds).forEach(platform.network()::learn);
         if (!LoopIds.isFirst(self.id())) {
@@ -289,9 +289,9 @@ public final class Control {
     }
 
     private CompletableFuture<ByteWriter> answer(String from, ByteReader in) {
-        Ask ask = in.constant(Ask.values());
+        ControlRequest ask = in.constant(ControlRequest.values());
         long knownVersion = in.varint();
-        if (ask == Ask.CLOCK || ask == Ask.FETCH || ask == Ask.CONFIRM) {
+        if (ask == ControlRequest.CLOCK || ask == ControlRequest.FETCH || ask == ControlRequest.CONFIRM) {
             news.heardOf(from, knownVersion);
         }
         return switch (ask) {

@@ -8,7 +8,7 @@ import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.Lists;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.node.StallSurvey;
 import io.idgraph.platform.Network;
 import io.idgraph.replication.Group;
@@ -111,7 +111,13 @@ class LeftoversTest {
         Lists.writeNodes(List.of(), order);
         order.list(List.<Stall>of(), Stall::write);
         StallSurvey.answer(
-                Ask.ACCEPT_LOSS, order.reader(), cluster.replicas("n0"), new Catalog(), _ -> {}, 0, new ByteWriter());
+                ControlRequest.ACCEPT_LOSS,
+                order.reader(),
+                cluster.replicas("n0"),
+                new Catalog(),
+                _ -> {},
+                0,
+                new ByteWriter());
     }
 
     private boolean hasTwoHistories() {

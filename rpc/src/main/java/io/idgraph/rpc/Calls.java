@@ -1,6 +1,6 @@
 package io.idgraph.rpc;
 
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Parcel;
@@ -30,7 +30,7 @@ public final class Calls {
 
     private final Loop loop;
     private final Network network;
-    private final Beat beat;
+    private final GroupCommit beat;
     private final PeerClocks clocks;
     private final Map<Method, TimedHandler> handlers = new EnumMap<>(Method.class);
     private final Map<Long, Pending> pending = new LinkedHashMap<>();

@@ -77,12 +77,12 @@ public final class GroupCalls {
 
     /** The deadline is in {@link Loop#millis}. */
     public CompletableFuture<ByteReader> toLeader(int group, Method method, ByteWriter request, long deadline) {
-        return toLeader(group, method, request, new Doubt(), deadline);
+        return toLeader(group, method, request, new UnknownOutcome(), deadline);
     }
 
     /** The same for a caller who has sent the request before, or may send it again. */
     public CompletableFuture<ByteReader> toLeader(
-            int group, Method method, ByteWriter request, Doubt doubt, long deadline) {
+            int group, Method method, ByteWriter request, UnknownOutcome doubt, long deadline) {
         var call = new LeaderCall(group, method, request, doubt, deadline);
         call.attempt();
         return call.result;
@@ -185,10 +185,10 @@ public final class GroupCalls {
         int attempts;
         private int turn = firstTurns.nextInt(Short.MAX_VALUE);
         private final RetryGate gate;
-        private final Doubt doubt;
+        private final UnknownOutcome doubt;
         private boolean hasWaitedAtGate;
 
-        GroupCall(RetryGate gate, int group, Method method, ByteWriter request, Doubt doubt, long deadline) {
+        GroupCall(RetryGate gate, int group, Method method, ByteWriter request, UnknownOutcome doubt, long deadline) {
             this.doubt = doubt;
             this.gate = gate;
             this.group = group;
@@ -257,7 +257,7 @@ public final class GroupCalls {
     }
 
     private final class LeaderCall extends GroupCall {
-        LeaderCall(int group, Method method, ByteWriter request, Doubt doubt, long deadline) {
+        LeaderCall(int group, Method method, ByteWriter request, UnknownOutcome doubt, long deadline) {
             super(gateOf(leaderGates, group), group, method, request, doubt, deadline);
         }
 
@@ -315,7 +315,7 @@ public final class GroupCalls {
         private Loop.Timer nextAttempt = () -> {};
 
         ReplicaCall(int group, Method method, ByteWriter request, boolean isShort, long deadline) {
-            super(gateOf(replicaGates, group), group, method, request, new Doubt(), deadline);
+            super(gateOf(replicaGates, group), group, method, request, new UnknownOutcome(), deadline);
             this.isShort = isShort;
             Futures.whenDone(result, (_, _) -> nextAttempt.cancel());
         }

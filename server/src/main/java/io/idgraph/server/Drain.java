@@ -1,6 +1,6 @@
 package io.idgraph.server;
 
-import io.idgraph.cluster.Node;
+import io.idgraph.node.Node;
 import io.idgraph.server.http.HttpListener;
 import java.time.Duration;
 import java.util.List;

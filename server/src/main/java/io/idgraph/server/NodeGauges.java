@@ -1,7 +1,7 @@
 package io.idgraph.server;
 
-import io.idgraph.cluster.Node;
 import io.idgraph.control.api.ClusterView;
+import io.idgraph.node.Node;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;

@@ -1,6 +1,6 @@
 package io.idgraph.server;
 
-import io.idgraph.cluster.Node;
+import io.idgraph.node.Node;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;

@@ -2,7 +2,7 @@ package io.idgraph.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
-import io.idgraph.cluster.NodeSettings;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.system.FileDisk;
 import io.netty.util.NetUtil;

@@ -1,12 +1,12 @@
 package io.idgraph.server;
 
-import io.idgraph.cluster.Node;
-import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.identity.Identity;
 import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.node.Node;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.system.FileDisk;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.cluster.NodeSettings;
+import io.idgraph.node.NodeSettings;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;

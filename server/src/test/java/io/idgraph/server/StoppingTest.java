@@ -3,7 +3,7 @@ package io.idgraph.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.NodeSettings;
+import io.idgraph.node.NodeSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -3,7 +3,7 @@ package io.idgraph.server;
 import static java.net.InetAddress.getLoopbackAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.NodeSettings;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FreePorts;
 import java.io.IOException;

@@ -8,7 +8,7 @@ import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import io.idgraph.connectors.file.LoginSample;
 import io.idgraph.connectors.file.Target;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -33,7 +33,7 @@ final class ImportTenants {
     private final Connector connector;
     private final Terminal terminal;
     private final boolean isDryRun;
-    private final Map<String, Spelling> spellings = new HashMap<>();
+    private final Map<String, Normalisation> spellings = new HashMap<>();
     private final Map<String, Boolean> confirmsEmails = new HashMap<>();
     private final Set<String> named = new HashSet<>();
     private final Set<String> remarked = ConcurrentHashMap.newKeySet();
@@ -101,16 +101,16 @@ final class ImportTenants {
         }
     }
 
-    Spelling spelling(String name) {
+    Normalisation spelling(String name) {
         return spellings.computeIfAbsent(name, _ -> {
             try {
                 JsonNode policy = client().tenant(name).call(Request.get());
-                return new Spelling(
+                return new Normalisation(
                         policy.path("phone_region").textValue(),
                         policy.path("hashed_emails").asBoolean());
             } catch (IdgraphException e) {
                 goOnWithout(e, "Phones are checked and repaired without the tenant's region, which cannot be read");
-                return new Spelling(null, false);
+                return new Normalisation(null, false);
             }
         });
     }

@@ -2,7 +2,7 @@ package io.idgraph.cli.operations;
 
 import io.idgraph.cli.local.TrainedClasses;
 import io.idgraph.cli.terminal.Exit;
-import io.idgraph.cluster.NodeSettings;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.server.NodeOptions;
 import io.idgraph.server.NodeProcess;
 import java.io.IOException;

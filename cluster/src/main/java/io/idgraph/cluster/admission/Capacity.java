@@ -104,9 +104,10 @@ public final class Capacity {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();
             List<String> ignored = in.list(ByteReader::string);
-            Room room = room(shard, tenant, ignored).least(isAheadOfPace(shard, tenant) ? Room.PACED : Room.AMPLE);
+            Headroom room =
+                    room(shard, tenant, ignored).least(isAheadOfPace(shard, tenant) ? Headroom.PACED : Headroom.AMPLE);
             return CompletableFuture.completedFuture(
-                    (room.forLinks() < lowBytes ? room : Room.AMPLE).writeTo(new ByteWriter()));
+                    (room.forLinks() < lowBytes ? room : Headroom.AMPLE).writeTo(new ByteWriter()));
         });
         loop.every(CHECK_MILLIS, this::check);
         shards.onReplicaClosed(() -> {
@@ -134,12 +135,12 @@ public final class Capacity {
         return least;
     }
 
-    /** A tenant's {@link Room#forCopies}. */
+    /** A tenant's {@link Headroom#forCopies}. */
     public long roomForCopies(int shard, int tenant) {
         return room(shard, tenant, List.of()).forCopies();
     }
 
-    /** A tenant's {@link Room#forBlocks}. */
+    /** A tenant's {@link Headroom#forBlocks}. */
     public long roomForBlocks(int shard, int tenant) {
         return Math.min(room(shard, tenant, List.of()).forBlocks(), peers.leastForBlocks(membersOf(shard)));
     }
@@ -242,18 +243,19 @@ public final class Capacity {
                 "a shard of this tenant is out of memory or disk, or its disks fail; idgraph status names the nodes and the remedy");
     }
 
-    private Room room(int shard, int tenant, List<String> ignoredNodes) {
+    private Headroom room(int shard, int tenant, List<String> ignoredNodes) {
         if (!diskTakesWrites() || !majorityTakesWrites(shard)) {
-            return Room.NONE;
+            return Headroom.NONE;
         }
-        Room room =
-                ignoredNodes.contains(self) ? Room.AMPLE : survey.roomOf(tenant).less(grownSinceSurvey());
+        Headroom room = ignoredNodes.contains(self)
+                ? Headroom.AMPLE
+                : survey.roomOf(tenant).less(grownSinceSurvey());
         for (Shortage shortage : shortagesOf(shard)) {
             if (!ignoredNodes.contains(shortage.node())) {
                 room = room.least(shortage.survey().roomOf(tenant));
             }
         }
-        return isShortOfDisk(shard) ? new Room(0, 0, room.forRetractions(), room.forBlocks()) : room;
+        return isShortOfDisk(shard) ? new Headroom(0, 0, room.forRetractions(), room.forBlocks()) : room;
     }
 
     private long grownSinceSurvey() {
@@ -278,15 +280,15 @@ public final class Capacity {
         return replicas.canWrite();
     }
 
-    /** Asks a shard's leader. The answer is {@link Room#AMPLE} unless the room is low. */
-    CompletableFuture<Room> ask(int shard, int tenant) {
+    /** Asks a shard's leader. The answer is {@link Headroom#AMPLE} unless the room is low. */
+    CompletableFuture<Headroom> ask(int shard, int tenant) {
         return ask(shard, tenant, List.of(), loop.millis() + CHECK_MILLIS);
     }
 
     /** The same, but the memory of these nodes does not count. */
-    public CompletableFuture<Room> ask(int shard, int tenant, List<String> ignoredNodes, long deadline) {
+    public CompletableFuture<Headroom> ask(int shard, int tenant, List<String> ignoredNodes, long deadline) {
         var request = new ByteWriter().varint(shard).varint(tenant).strings(ignoredNodes);
-        return groups.toLeader(shard, Method.ASK_ROOM, request, deadline).thenApply(Room::read);
+        return groups.toLeader(shard, Method.ASK_ROOM, request, deadline).thenApply(Headroom::read);
     }
 
     private void check() {

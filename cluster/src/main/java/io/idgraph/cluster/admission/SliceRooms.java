@@ -12,7 +12,7 @@ import java.util.TreeMap;
 public final class SliceRooms {
     private final Capacity capacity;
     private final int tenant;
-    private final Map<Integer, Room> low = new TreeMap<>();
+    private final Map<Integer, Headroom> low = new TreeMap<>();
     private final Set<Integer> asked = new HashSet<>();
 
     public SliceRooms(Capacity capacity, int tenant) {
@@ -22,7 +22,7 @@ public final class SliceRooms {
 
     public void noteLow(List<Integer> shards) {
         for (int shard : shards) {
-            low.putIfAbsent(shard, Room.AMPLE);
+            low.putIfAbsent(shard, Headroom.AMPLE);
             ask(shard);
         }
     }
@@ -33,11 +33,11 @@ public final class SliceRooms {
     }
 
     /** The least room on any of the tenant's shards. */
-    public Room least(HomeReplica home) {
-        Room least = Room.AMPLE;
+    public Headroom least(HomeReplica home) {
+        Headroom least = Headroom.AMPLE;
         if (!low.isEmpty()) {
             for (int shard : home.view().placement().shards()) {
-                least = least.least(low.getOrDefault(shard, Room.AMPLE));
+                least = least.least(low.getOrDefault(shard, Headroom.AMPLE));
             }
         }
         return least;
@@ -48,7 +48,7 @@ public final class SliceRooms {
             Futures.whenDone(capacity.ask(shard, tenant), (room, unanswered) -> {
                 asked.remove(shard);
                 if (unanswered == null) {
-                    low.compute(shard, (_, _) -> room.equals(Room.AMPLE) ? null : room);
+                    low.compute(shard, (_, _) -> room.equals(Headroom.AMPLE) ? null : room);
                 }
             });
         }

@@ -1,6 +1,6 @@
 package io.idgraph.cluster.admission;
 
-import io.idgraph.cluster.request.RequestPart;
+import io.idgraph.cluster.write.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.EventWeight;

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.api;
 
-import io.idgraph.cluster.archive.SavedSnapshot;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.Feature;
 import io.idgraph.wire.ByteReader;

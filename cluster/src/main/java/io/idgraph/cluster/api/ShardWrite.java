@@ -1,6 +1,6 @@
 package io.idgraph.cluster.api;
 
-import io.idgraph.cluster.request.WriteCall;
+import io.idgraph.cluster.write.request.WriteCall;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.cold;
 
-import io.idgraph.cluster.archive.Sweep;
 import io.idgraph.cluster.cold.ColdMessages.ListColdFiles;
 import io.idgraph.cluster.cold.ColdMessages.ReadColdFile;
 import io.idgraph.cluster.history.History;
@@ -20,6 +19,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.Sweep;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.idgraph.cluster.epoch;
 
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +18,14 @@ final class EpochPace {
     private static final int LEAD_THIRDS_OF_TICK = 2;
 
     private final Loop loop;
-    private final Beat beat;
+    private final GroupCommit beat;
     private final BooleanSupplier hasPlenty;
     private final Runnable onDue;
     private long lastBegunAt = Long.MIN_VALUE / 2;
     private Loop.@Nullable Timer wait;
     private boolean hasWaited;
 
-    EpochPace(Loop loop, Beat beat, BooleanSupplier hasPlenty, Runnable onDue) {
+    EpochPace(Loop loop, GroupCommit beat, BooleanSupplier hasPlenty, Runnable onDue) {
         this.loop = loop;
         this.beat = beat;
         this.hasPlenty = hasPlenty;

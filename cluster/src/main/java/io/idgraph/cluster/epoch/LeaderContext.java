@@ -4,14 +4,14 @@ import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.control.api.Directory;
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.GroupCalls;
 
 /** What all the tenants led from this node share. */
 public record LeaderContext(
         Loop loop,
-        Beat beat,
+        GroupCommit beat,
         ShardSettings settings,
         GroupCalls groups,
         SliceQuestions questions,

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
@@ -68,7 +69,7 @@ final class ChangeWatch {
 
     private void ask(TenantEntry tenant, Watch watch) {
         long after = watch.knownEnd;
-        long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX;
+        long deadline = loop.millis() + HomeRouter.CALL_MILLIS_MAX;
         Futures.whenDone(
                 router.toLeader(tenant, Method.AWAIT_CHANGE, (out, _) -> out.varint(after), deadline)
                         .thenApply(ByteReader::varint),

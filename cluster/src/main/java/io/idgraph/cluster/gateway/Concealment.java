@@ -4,6 +4,7 @@ import io.idgraph.cluster.history.EffectiveLog;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest.Feed;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
@@ -12,7 +13,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.slice.Mutations;
-import io.idgraph.graph.state.Floor;
+import io.idgraph.graph.state.ErasureTombstone;
 import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Method;
@@ -35,7 +36,7 @@ final class Concealment {
     private static final int EVENTS_PER_CALL = 2048;
 
     private final Keys keys;
-    private final Map<Fingerprint, Floor> floors = new HashMap<>();
+    private final Map<Fingerprint, ErasureTombstone> floors = new HashMap<>();
     private final Set<Long> keysOfFloors = new HashSet<>();
     private final Function<ByteWriter, CompletableFuture<ByteReader>> home;
     private final Iterator<EventCursor> batches;
@@ -67,7 +68,7 @@ final class Concealment {
         }
         List<Identifier> shown = saved.identifiers().stream()
                 .map(identifier -> {
-                    Floor floor = keysOfFloors.contains(keys.identifier(identifier.packed()))
+                    ErasureTombstone floor = keysOfFloors.contains(keys.identifier(identifier.packed()))
                             ? floors.get(Fingerprint.of(keys, identifier))
                             : null;
                     return floor != null && floor.conceals(position, saved)
@@ -90,7 +91,7 @@ final class Concealment {
     private CompletableFuture<Concealment> ask(ByteWriter asked, long lastPosition) {
         return home.apply(asked).thenCompose(reply -> {
             long firstErasure = reply.varint();
-            for (Floor floor : reply.list(Floor::read)) {
+            for (ErasureTombstone floor : reply.list(ErasureTombstone::read)) {
                 floors.put(floor.of(), floor);
                 keysOfFloors.add(floor.of().key());
             }

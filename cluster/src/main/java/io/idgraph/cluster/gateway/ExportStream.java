@@ -5,6 +5,7 @@ import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.ExportPins.Pin;
 import io.idgraph.cluster.read.ReadMessages.KeepExport;
 import io.idgraph.cluster.read.ReadMessages.PullExport;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ProfileExport;
 import io.idgraph.platform.Loop;
@@ -126,7 +127,7 @@ final class ExportStream implements IdentityService.Export {
     private CompletableFuture<ByteReader> pull(Source source) {
         var request = new PullExport(source.pin().id(), source.nextPage()).encode();
         return groups.toNode(
-                source.pin().node(), home, Method.PULL_EXPORT, request, loop.millis() + Gateway.CALL_MILLIS_MAX);
+                source.pin().node(), home, Method.PULL_EXPORT, request, loop.millis() + HomeRouter.CALL_MILLIS_MAX);
     }
 
     private void release(Source source) {

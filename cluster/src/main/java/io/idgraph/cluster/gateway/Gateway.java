@@ -9,6 +9,7 @@ import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RecoveryService;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.RemainsPage;
 import io.idgraph.cluster.api.RestoreProgress;
@@ -19,14 +20,15 @@ import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.recovery.Recoveries;
-import io.idgraph.cluster.recovery.RemainingEvents;
-import io.idgraph.cluster.request.RequestIds;
-import io.idgraph.cluster.request.WriteCall;
-import io.idgraph.cluster.restore.Restores;
+import io.idgraph.cluster.route.Descriptions;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.write.EventSender;
+import io.idgraph.cluster.write.SmallWrites;
+import io.idgraph.cluster.write.request.RequestIds;
+import io.idgraph.cluster.write.request.WriteCall;
 import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Feature;
@@ -40,7 +42,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.sweep.TypeCount;
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -58,9 +60,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves clients from any node by calling the shards that hold their tenant. */
 public final class Gateway {
-    /** Clients are promised an answer within 8 seconds. */
-    static final long CALL_MILLIS_MAX = 6_500;
-
     private static final long ROUNDING_MILLIS = 2;
     private static final long FORMER_HOME_MILLIS = 1_000;
 
@@ -71,7 +70,7 @@ public final class Gateway {
     private static final long PATIENCE_MILLIS_MAX = 300;
 
     private final Loop loop;
-    private final Beat beat;
+    private final GroupCommit beat;
     private final Calls calls;
     private final GroupCalls groups;
     private final Directory directory;
@@ -86,7 +85,7 @@ public final class Gateway {
     private final ChangeWatch changeWatch;
     private final ShardWatch shardWatch;
     private final Refusals refusals;
-    private final Restores restores;
+    private final RecoveryService recovery;
     private final Readers readers;
     private final List<ExportStream> exports = new ArrayList<>();
 
@@ -94,17 +93,17 @@ public final class Gateway {
 
     public Gateway(
             Loop loop,
-            Beat beat,
+            GroupCommit beat,
             Calls calls,
             GroupCalls groups,
             Directory directory,
-            Restores restores,
+            RecoveryService recovery,
             SliceQuestions questions,
             Shards shards) {
         this.loop = loop;
         this.beat = beat;
         this.calls = calls;
-        this.restores = restores;
+        this.recovery = recovery;
         this.groups = groups;
         this.directory = directory;
         router = new HomeRouter(loop, groups, directory);
@@ -334,19 +333,19 @@ public final class Gateway {
                 return ServiceException.failed(
                         Failure.CONFLICT, "lost erasures can be accepted only after idgraph upgrade finalize");
             }
-            return Recoveries.ask(groups, tenant, request, deadline());
+            return recovery.recover(tenant, request, deadline());
         }
 
         @Override
         public CompletableFuture<SortedMap<Integer, Long>> remains(TenantEntry tenant) {
-            return RemainingEvents.shards(groups, directory, tenant, readDeadline());
+            return recovery.remains(tenant, readDeadline());
         }
 
         @Override
         public CompletableFuture<RemainsPage> remains(TenantEntry tenant, int shard, RemainsPage.Cursor from) {
             return directory.nodesOf(shard).isEmpty()
                     ? ServiceException.failed(Failure.NOT_FOUND, "there is no shard " + shard)
-                    : RemainingEvents.page(groups, new Address(shard, tenant.id()), from, readDeadline());
+                    : recovery.remains(new Address(shard, tenant.id()), from, readDeadline());
         }
 
         @Override
@@ -356,12 +355,12 @@ public final class Gateway {
 
         @Override
         public String beginRestore(RestoreRequest request) {
-            return restores.begin(request);
+            return recovery.beginRestore(request);
         }
 
         @Override
         public CompletableFuture<RestoreProgress> restoreProgress(String id, int after) {
-            return restores.progress(id, after, readDeadline());
+            return recovery.restoreProgress(id, after, readDeadline());
         }
 
         @Override
@@ -397,7 +396,7 @@ public final class Gateway {
         }
 
         private long deadline() {
-            return limit.deadline(loop, CALL_MILLIS_MAX);
+            return limit.deadline(loop, HomeRouter.CALL_MILLIS_MAX);
         }
 
         /** A late read does no harm, and a short limit must not be lost to rounding. */

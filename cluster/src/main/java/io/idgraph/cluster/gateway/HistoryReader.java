@@ -6,6 +6,7 @@ import io.idgraph.cluster.api.HistoryStarts;
 import io.idgraph.cluster.history.FeedPage;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.read.ReadMessages.ReadFormerHistory;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.shard.Histories;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;

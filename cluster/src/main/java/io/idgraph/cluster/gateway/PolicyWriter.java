@@ -2,10 +2,12 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.home.HomeMessages.ChangePolicy;
-import io.idgraph.cluster.request.RequestId;
-import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.route.Descriptions;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.shard.Commands.SetPolicy;
-import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.CounterJump;
+import io.idgraph.cluster.write.request.RequestId;
+import io.idgraph.cluster.write.request.RequestIds;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Origin;
@@ -191,9 +193,9 @@ record PolicyWriter(
     }
 
     /** The home's shard knows only of its own losses, and nothing of deleted tenants that had the name. */
-    private @Nullable Leap leapOfNewTenant(String name) {
+    private @Nullable CounterJump leapOfNewTenant(String name) {
         int era = Math.max(directory.lossSeconds(), directory.deletions().eraOf(name));
-        return era > 0 ? Leap.ofNewTenant(era, directory.roughMillis()) : null;
+        return era > 0 ? CounterJump.ofNewTenant(era, directory.roughMillis()) : null;
     }
 
     /** A small tenant spreads in moments, and its answer should show that. A large one carries on afterwards. */

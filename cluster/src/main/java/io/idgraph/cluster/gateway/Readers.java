@@ -1,11 +1,12 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.query.LookupBatch;
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import java.util.Map;
@@ -31,7 +32,7 @@ final class Readers {
 
     Readers(
             Loop loop,
-            Beat beat,
+            GroupCommit beat,
             Calls calls,
             Directory directory,
             HomeRouter router,

@@ -1,6 +1,6 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +16,7 @@ final class RoundPace {
     private static final long BUSY_SPACING_MILLIS = 2;
 
     private final Loop loop;
-    private final Beat beat;
+    private final GroupCommit beat;
 
     private List<Runnable> waiting = new ArrayList<>();
     private int readers;
@@ -24,7 +24,7 @@ final class RoundPace {
     private int lastReaders;
     private long lastDepartureMillis = Long.MIN_VALUE;
 
-    RoundPace(Loop loop, Beat beat) {
+    RoundPace(Loop loop, GroupCommit beat) {
         this.loop = loop;
         this.beat = beat;
     }

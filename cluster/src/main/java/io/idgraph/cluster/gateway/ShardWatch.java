@@ -3,6 +3,7 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.read.ReadMessages.AwaitFeedNews;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
@@ -108,7 +109,7 @@ final class ShardWatch {
                             shard,
                             Method.AWAIT_FEED_NEWS,
                             new AwaitFeedNews(shard, after).encode(),
-                            loop.millis() + Gateway.CALL_MILLIS_MAX))
+                            loop.millis() + HomeRouter.CALL_MILLIS_MAX))
                     .thenApply(FeedNews.Report::read);
             Futures.whenDone(report, loop, (heard, failure) -> {
                 if (question == questions) {

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.TenantEntry;
@@ -25,7 +26,7 @@ final class SharedViews {
     private static final int OPEN_MAX = 2;
 
     /** Half the time of a call, since a read may wait for a question before its own. */
-    private static final long NEWEST_MILLIS_MAX = Gateway.CALL_MILLIS_MAX / 2;
+    private static final long NEWEST_MILLIS_MAX = HomeRouter.CALL_MILLIS_MAX / 2;
 
     /** A home without a leader may lack one read's position, and have the others'. They then ask by themselves. */
     private static final long POSITION_MILLIS_MAX = 250;

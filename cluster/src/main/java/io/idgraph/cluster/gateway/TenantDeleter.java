@@ -1,8 +1,10 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.recovery.HomeEnds;
-import io.idgraph.cluster.recovery.TenantFence;
-import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.deletion.HomeEnds;
+import io.idgraph.cluster.deletion.TenantFence;
+import io.idgraph.cluster.route.Descriptions;
+import io.idgraph.cluster.route.HomeRouter;
+import io.idgraph.cluster.state.CounterJump;
 import io.idgraph.control.api.Deletion;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
@@ -57,9 +59,9 @@ record TenantDeleter(
     private CompletableFuture<Deletion> deletionOf(TenantEntry tenant) {
         return describer
                 .position(tenant, Math.min(deadline, loop.millis() + POSITION_WAIT_MILLIS))
-                .thenApply(Leap::eraOf)
+                .thenApply(CounterJump::eraOf)
                 .exceptionally(Futures.fallingBackTo(
-                        () -> Leap.eraBeyondRestores(directory.lossSeconds(), directory.roughMillis())))
+                        () -> CounterJump.eraBeyondRestores(directory.lossSeconds(), directory.roughMillis())))
                 .thenApply(era -> new Deletion(tenant.id(), tenant.name(), tenant.lineage(), Math.toIntExact(era + 1)));
     }
 

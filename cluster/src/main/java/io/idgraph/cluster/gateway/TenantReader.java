@@ -4,10 +4,11 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
-import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.CounterJump;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
@@ -90,7 +91,7 @@ final class TenantReader {
                     return outcome;
                 }
                 unreportedLookups.incrementAndGet();
-                return Leap.eraOf(batch.asOf()) > lastEra ? LocalOutcome.ELSEWHERE : outcome;
+                return CounterJump.eraOf(batch.asOf()) > lastEra ? LocalOutcome.ELSEWHERE : outcome;
             }
 
             @Override

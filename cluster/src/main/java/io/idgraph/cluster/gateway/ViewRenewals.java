@@ -1,6 +1,7 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.read.Publisher;
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.api.Editions;
-import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.shard.Commands.SetPolicy;
+import io.idgraph.cluster.write.request.RequestId;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;

@@ -118,23 +118,23 @@ public final class Sequencers {
     }
 
     /** By tenant. One that is new here may have none yet. */
-    IntFunction<@Nullable Sequencer> of(Shard shard) {
+    public IntFunction<@Nullable Sequencer> of(Shard shard) {
         return termOf(shard).sequencers::get;
     }
 
     /** Even an empty tenant takes some of the heap. */
-    void requireRoomForTenant(Shard shard, int tenant) {
+    public void requireRoomForTenant(Shard shard, int tenant) {
         context.capacity().requireDiskFor(shard.id());
         if (context.capacity().room(shard.id(), tenant, true) <= 0) {
             throw Capacity.outOfRoom();
         }
     }
 
-    IdentifierQuotas quotas() {
+    public IdentifierQuotas quotas() {
         return quotas;
     }
 
-    WriteQueue.NodeBudget budget() {
+    public WriteQueue.NodeBudget budget() {
         return budget;
     }
 
@@ -185,7 +185,7 @@ public final class Sequencers {
     private boolean isAtRest(Term term, TenantReplica tenant) {
         HomeReplica home = tenant.ownership().active();
         TenantEntry wish = context.directory().cachedTenant(tenant.ref().id());
-        return home != null && wish != null && Chores.noneAhead(home, wish, term.shard);
+        return home != null && wish != null && BackgroundTasks.noneAhead(home, wish, term.shard);
     }
 
     /** Stops if the term ends. */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Counts a tenant's identifiers of some types. A large tenant takes longer than one call, so the count goes on between calls. */
-final class TypeCounter {
+public final class TypeCounter {
     private static final long WAIT_MILLIS = 500;
 
     /** A count stops, or its result is dropped, when nobody has asked for this long. */
@@ -36,7 +36,7 @@ final class TypeCounter {
     }
 
     /** Empty if the caller must ask again. Each result is given once. */
-    CompletableFuture<Optional<List<TypeCount>>> ask(Set<String> types) {
+    public CompletableFuture<Optional<List<TypeCount>>> ask(Set<String> types) {
         if (count == null || count.isAbandoned() || (count.ended.isDone() && !count.types.equals(types))) {
             count = new Count(types);
             count.step();

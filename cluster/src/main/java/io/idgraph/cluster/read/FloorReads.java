@@ -7,8 +7,8 @@ import io.idgraph.cluster.state.BarsPage;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.state.ErasureTombstone;
 import io.idgraph.graph.state.Erasures;
-import io.idgraph.graph.state.Floor;
 import io.idgraph.graph.state.Home;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Method;
@@ -31,11 +31,11 @@ public record FloorReads(Shards shards) {
     }
 
     private static ByteWriter find(Erasures erasures, ByteReader keys) {
-        List<Floor> floors = new ArrayList<>();
+        List<ErasureTombstone> floors = new ArrayList<>();
         while (keys.hasMore()) {
             floors.addAll(erasures.floorsAt(Mutations.readKey(keys)));
         }
-        return new ByteWriter().varint(erasures.first()).list(floors, Floor::writeTo);
+        return new ByteWriter().varint(erasures.first()).list(floors, ErasureTombstone::writeTo);
     }
 
     private CompletableFuture<Home> home(Address address) {

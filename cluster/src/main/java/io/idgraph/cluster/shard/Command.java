@@ -1,10 +1,10 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.ArchiveMarks;
-import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.cluster.write.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;

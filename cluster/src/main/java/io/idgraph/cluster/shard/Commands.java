@@ -2,8 +2,8 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.state.CountedLookups;
-import io.idgraph.cluster.state.Leap;
-import io.idgraph.cluster.state.Standing;
+import io.idgraph.cluster.state.CounterJump;
+import io.idgraph.cluster.state.OwnershipClaim;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.graph.policy.Edition;
@@ -23,10 +23,10 @@ public final class Commands {
      *
      * @param epochOwed that of the write set which takes the slice's last range, if it is to count as having that. Otherwise 0
      */
-    public record Yield(long lastMoveSeen, long epochSeen, Standing winner, long epochOwed) {
+    public record Yield(long lastMoveSeen, long epochSeen, OwnershipClaim winner, long epochOwed) {
         /** Takes the rest of the reader. */
         public static Yield read(ByteReader in) {
-            return new Yield(in.varint(), in.varint(), Standing.read(in), in.hasMore() ? in.varint() : 0);
+            return new Yield(in.varint(), in.varint(), OwnershipClaim.read(in), in.hasMore() ? in.varint() : 0);
         }
 
         public Command commandFor(TenantRef tenant) {
@@ -92,7 +92,7 @@ public final class Commands {
     public record SetPolicy(
             PolicyChange change,
             long positionSeen,
-            @Nullable Leap leap,
+            @Nullable CounterJump leap,
             Dating dating) {
         /** Version 1 has no position, and an upgrade needs none. */
         public static final long NO_POSITION = Long.MAX_VALUE;
@@ -110,7 +110,7 @@ public final class Commands {
             LATE
         }
 
-        public SetPolicy(PolicyChange change, long positionSeen, @Nullable Leap leap) {
+        public SetPolicy(PolicyChange change, long positionSeen, @Nullable CounterJump leap) {
             this(change, positionSeen, leap, Dating.NONE);
         }
 
@@ -123,7 +123,7 @@ public final class Commands {
             return new SetPolicy(
                     PolicyChange.read(in),
                     in.hasMore() ? in.varint() : NO_POSITION,
-                    in.hasMore() ? Leap.read(in) : null,
+                    in.hasMore() ? CounterJump.read(in) : null,
                     dating);
         }
 

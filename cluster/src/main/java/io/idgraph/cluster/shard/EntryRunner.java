@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads an entry of a shard's log, and hands each command to the part of the shard that it is for. */
-record EntryRunner(Shard shard, MixedBatchRunner mixedBatches, ShardLosses losses, ShardLevel level) {
+record EntryRunner(Shard shard, MultiTenantBatchRunner mixedBatches, ShardLosses losses, ShardLevel level) {
     Proposer.Accepted run(byte[] entry) {
         long freshAt = shard.logFreshAt();
         List<CompletableFuture<?>> results = new ArrayList<>();

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.request.WriteCall;
+import io.idgraph.cluster.write.request.WriteCall;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
@@ -29,7 +29,7 @@ final class Proposer {
     private static final int COMMAND_BYTES_MAX = Group.ENTRY_BYTES_MAX - ENTRY_BYTES_WANTED;
 
     private final Loop loop;
-    private final Beat beat;
+    private final GroupCommit beat;
     private final Senders collectors = new Senders();
     private final Group group;
     private final Deque<Proposal<?>> waiting = new ArrayDeque<>();
@@ -43,7 +43,7 @@ final class Proposer {
 
     private Loop.Timer linger = () -> {};
 
-    Proposer(Loop loop, Beat beat, Group group) {
+    Proposer(Loop loop, GroupCommit beat, Group group) {
         this.loop = loop;
         this.beat = beat;
         this.group = group;
@@ -106,7 +106,7 @@ final class Proposer {
     private void scheduleFlush() {
         if (!flushScheduled && !waiting.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT_MAX) {
             flushScheduled = true;
-            beat.at(Beat.Step.PROPOSE, this::flush);
+            beat.at(GroupCommit.Step.PROPOSE, this::flush);
         }
     }
 

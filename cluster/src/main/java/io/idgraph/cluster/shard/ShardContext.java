@@ -1,16 +1,16 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.ScratchFile;
-import io.idgraph.cluster.request.RecentResults;
+import io.idgraph.cluster.write.request.RecentResults;
 import io.idgraph.control.api.ClusterLevel;
 import io.idgraph.graph.table.Memory;
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 
 /** What all the shard replicas of a node share. */
 public record ShardContext(
         Loop loop,
-        Beat beat,
+        GroupCommit beat,
         ShardSettings settings,
         Memory memory,
         ScratchFile scratch,

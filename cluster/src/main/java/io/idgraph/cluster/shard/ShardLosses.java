@@ -1,6 +1,6 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.CounterJump;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.replication.StateMachine.Snapshot;
 import java.util.Collection;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** How far a shard has leapt since it last went back, and whether it is closed or in doubt for that. */
 final class ShardLosses {
     private final Collection<TenantReplica> tenants;
-    private @Nullable Leap leap;
+    private @Nullable CounterJump leap;
     private boolean leaptBeforeReopening;
     private long closure = Shard.OPEN;
 
@@ -25,7 +25,7 @@ final class ShardLosses {
     }
 
     @Nullable
-    Leap leap() {
+    CounterJump leap() {
         return leap;
     }
 
@@ -46,7 +46,7 @@ final class ShardLosses {
     }
 
     void beforeUncertainEntries(int seconds) {
-        Leap next = new Leap(seconds).after(leap);
+        CounterJump next = new CounterJump(seconds).after(leap);
         tenants.forEach(tenant -> tenant.ownership().expectUncertainCommandsAfter(next));
         leapPast(seconds);
         leaptBeforeReopening = true;
@@ -70,7 +70,7 @@ final class ShardLosses {
     }
 
     void leapPast(int seconds) {
-        Leap next = new Leap(seconds).after(leap);
+        CounterJump next = new CounterJump(seconds).after(leap);
         leap = next;
         tenants.forEach(tenant -> tenant.resumeAfterLoss(next));
     }
@@ -92,7 +92,7 @@ final class ShardLosses {
     }
 
     /** Before version 4 the tenants did not store it themselves. */
-    void restoreLeap(Leap stored) {
+    void restoreLeap(CounterJump stored) {
         leap = stored;
         if (stored.isLegacy()) {
             tenants.forEach(tenant -> tenant.ownership().owe(stored));

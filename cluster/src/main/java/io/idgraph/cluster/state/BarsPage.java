@@ -1,9 +1,9 @@
 package io.idgraph.cluster.state;
 
-import io.idgraph.graph.state.Bars;
-import io.idgraph.graph.state.Floor;
+import io.idgraph.graph.state.ErasureTombstone;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.state.Tombstones;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
@@ -21,17 +21,17 @@ import java.util.function.LongFunction;
  *
  * @param nextKey where the next page starts, or {@link Keys#END}
  */
-public record BarsPage(Bars bars, long nextKey) {
-    public static final BarsPage NONE = new BarsPage(new Bars(Horizons.NONE, List.of()), Keys.END);
+public record BarsPage(Tombstones bars, long nextKey) {
+    public static final BarsPage NONE = new BarsPage(new Tombstones(Horizons.NONE, List.of()), Keys.END);
 
     public static final int FLOORS_SEEN_MAX = 1024;
 
     public static BarsPage of(Home home, long after, long fromKey) {
-        List<Floor> floors = new ArrayList<>();
+        List<ErasureTombstone> floors = new ArrayList<>();
         long nextKey = fromKey < 0 || fromKey >= Keys.END
                 ? Keys.END
                 : home.erasures().walkChanged(after, fromKey, FLOORS_SEEN_MAX, floors::add);
-        return new BarsPage(new Bars(home.horizons(), floors, Bars.Expiry.of(home)), nextKey);
+        return new BarsPage(new Tombstones(home.horizons(), floors, Tombstones.Expiry.of(home)), nextKey);
     }
 
     /** The body of the call that asks for a page. */
@@ -54,7 +54,7 @@ public record BarsPage(Bars bars, long nextKey) {
     }
 
     private static BarsPage read(ByteReader in) {
-        Bars bars = Bars.read(in);
+        Tombstones bars = Tombstones.read(in);
         long nextKey = in.varint();
         return new BarsPage(bars.withExpiryFrom(in), nextKey);
     }
@@ -64,7 +64,7 @@ public record BarsPage(Bars bars, long nextKey) {
             Executor loop,
             LongFunction<CompletableFuture<BarsPage>> pageAt,
             long fromKey,
-            Function<Bars, CompletableFuture<?>> taker) {
+            Function<Tombstones, CompletableFuture<?>> taker) {
         return pageAt.apply(fromKey)
                 .thenCompose(page -> taker.apply(page.bars)
                         .thenComposeAsync(

@@ -33,9 +33,9 @@ public final class HomeOwnership {
     private int successor = EpochHeader.NO_SHARD;
 
     /** That of a loss on this shard, for the home that is next made here or arrives: it may have been here before. */
-    private @Nullable Leap owedLeap;
+    private @Nullable CounterJump owedLeap;
 
-    private @Nullable Leap leapBeforeUncertainCommands;
+    private @Nullable CounterJump leapBeforeUncertainCommands;
 
     /** The last that is known here of a home that is elsewhere, in case that home is lost. */
     private @Nullable Policy policyElsewhere;
@@ -114,13 +114,13 @@ public final class HomeOwnership {
     }
 
     /** Has effect only on a home that is yet to be made or to arrive. Of two leaps the later counts. */
-    public void owe(Leap leap) {
+    public void owe(CounterJump leap) {
         if (phase != Phase.ACTIVE && (owedLeap == null || leap.isLegacy() || leap.seconds() >= owedLeap.seconds())) {
             owedLeap = leap;
         }
     }
 
-    public void resumeAfterLoss(Leap leap, SliceReplica own) {
+    public void resumeAfterLoss(CounterJump leap, SliceReplica own) {
         owe(leap);
         if (phase == Phase.ACTIVE && leap.equals(leapBeforeUncertainCommands)) {
             require().resumeBeforeUncertainCommands(leap, own);
@@ -130,7 +130,7 @@ public final class HomeOwnership {
     }
 
     /** The commands that follow this leap were proposed before the loss. */
-    public void expectUncertainCommandsAfter(Leap leap) {
+    public void expectUncertainCommandsAfter(CounterJump leap) {
         leapBeforeUncertainCommands = leap;
     }
 
@@ -143,11 +143,11 @@ public final class HomeOwnership {
         policyElsewhere = policy;
     }
 
-    public Standing standing(int shard) {
+    public OwnershipClaim standing(int shard) {
         int movedTo = phase == Phase.ACTIVE ? EpochHeader.NO_SHARD : successor;
         return home == null || phase == Phase.ARRIVING
-                ? Standing.without(shard, lastMove(), movedTo)
-                : new Standing(
+                ? OwnershipClaim.without(shard, lastMove(), movedTo)
+                : new OwnershipClaim(
                         shard,
                         home.rank(),
                         lastMove(),
@@ -162,7 +162,7 @@ public final class HomeOwnership {
     }
 
     /** Drops what this shard has of a rival history, and sends callers to the winner. */
-    public void giveWay(int shard, Standing winner, SliceReplica own) {
+    public void giveWay(int shard, OwnershipClaim winner, SliceReplica own) {
         policyElsewhere = home == null || phase == Phase.ARRIVING
                 ? policyElsewhere
                 : home.rules().policy();
@@ -231,7 +231,7 @@ public final class HomeOwnership {
             if (owedLeap != null && !owedLeap.isLegacy()) {
                 boolean isOvertaken = nowSeconds.isPresent() && owedLeap.seconds() <= arriving.era();
                 arriving.resumeAfterLoss(
-                        isOvertaken ? Leap.justAfter(arriving.era(), nowSeconds.getAsLong()) : owedLeap, own);
+                        isOvertaken ? CounterJump.justAfter(arriving.era(), nowSeconds.getAsLong()) : owedLeap, own);
             }
             owedLeap = null;
         }
@@ -262,11 +262,11 @@ public final class HomeOwnership {
     }
 
     public void writeAgainstLoss(ByteWriter out) {
-        out.optional(owedLeap, Leap::writeTo).optional(policyElsewhere, Policy::writeTo);
+        out.optional(owedLeap, CounterJump::writeTo).optional(policyElsewhere, Policy::writeTo);
     }
 
     public void readAgainstLoss(ByteReader in) {
-        owedLeap = in.optional(Leap::read);
+        owedLeap = in.optional(CounterJump::read);
         policyElsewhere = in.optional(Policy::read);
     }
 

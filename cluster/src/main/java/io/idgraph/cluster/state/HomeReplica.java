@@ -1,8 +1,8 @@
 package io.idgraph.cluster.state;
 
 import io.idgraph.cluster.history.ChainLink;
-import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.cluster.write.request.Receipts;
 import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochRun;
@@ -42,7 +42,7 @@ public final class HomeReplica {
     private boolean isOnlySlice = true;
 
     /** Waits for the next entry, so that the tenant's position is always that of an entry. */
-    private @Nullable Leap pendingLeap;
+    private @Nullable CounterJump pendingLeap;
 
     /** Not stored: a reopening runs every command that needs it before it saves the state, and then loads that. */
     private Shift shift = Shift.NONE;
@@ -61,7 +61,7 @@ public final class HomeReplica {
     }
 
     /** A home that is made after a loss may be that of a lost tenant, so it too begins with a leap. */
-    void beginWith(Leap leap) {
+    void beginWith(CounterJump leap) {
         pendingLeap = leap;
         view = new View(0, leap.pastEpoch(0), 0, view.placement(), view.sliceEpochs());
     }
@@ -81,7 +81,7 @@ public final class HomeReplica {
     /** The seconds of its latest leap, taken or not. */
     public long era() {
         return Math.max(
-                Math.max(Leap.eraOf(rules.position()), view.epoch() / Leap.LEAST),
+                Math.max(CounterJump.eraOf(rules.position()), view.epoch() / CounterJump.LEAST),
                 pendingLeap == null ? 0 : pendingLeap.seconds());
     }
 
@@ -235,7 +235,7 @@ public final class HomeReplica {
      * Adds an empty epoch for every slice. One that has gone back, or has epochs that were lost here, refuses it, and is
      * then never read or written again.
      */
-    public void resumeAfterLoss(Leap leap, SliceReplica own) {
+    public void resumeAfterLoss(CounterJump leap, SliceReplica own) {
         pendingLeap = leap.after(pendingLeap);
         recent.interrupt();
         if (!leap.isLegacy() && hasRangeOn(shard) && !own.has(view.epochOf(shard))) {
@@ -248,7 +248,7 @@ public final class HomeReplica {
     public void skipEpochs(EpochHeader header, long used, SliceReplica own) {
         requireAt(shift.header(header));
         recent.interrupt();
-        addEmptyEpoch(view.epoch() + used + Leap.LEAST, own);
+        addEmptyEpoch(view.epoch() + used + CounterJump.LEAST, own);
     }
 
     private void addEmptyEpoch(long epoch, SliceReplica own) {
@@ -258,7 +258,7 @@ public final class HomeReplica {
     }
 
     /** The same, when the commands that follow were proposed before the loss. They keep their effect. */
-    void resumeBeforeUncertainCommands(Leap leap, SliceReplica own) {
+    void resumeBeforeUncertainCommands(CounterJump leap, SliceReplica own) {
         long epoch = view.epoch();
         long next = positionAfter(0);
         resumeAfterLoss(leap, own);
@@ -302,7 +302,7 @@ public final class HomeReplica {
         if (after != rules.position()) {
             throw outdated();
         }
-        Leap leap = Leap.between(after, before);
+        CounterJump leap = CounterJump.between(after, before);
         if (leap == null && before != after) {
             throw new ServiceException(Failure.GONE, "the log lacks what follows position " + after);
         }
@@ -412,7 +412,7 @@ public final class HomeReplica {
         Outbox.empty(view.epoch()).writeTo(ledger); // In place of version 1's only outbox.
         receipts.writeTo(ledger);
         recent.writeTo(ledger);
-        ledger.optional(pendingLeap, Leap::writeTo);
+        ledger.optional(pendingLeap, CounterJump::writeTo);
         lost.writeTo(ledger);
         Snapshot overflows = recent.saveOverflows(ledger);
         ledger.varint(unearnedPositions);
@@ -433,14 +433,14 @@ public final class HomeReplica {
 
     /** What a copy needs, beside the rules' state, to go on with the same positions, IDs and digests. */
     public void writeContinuity(ByteWriter out) {
-        out.optional(pendingLeap, Leap::writeTo)
+        out.optional(pendingLeap, CounterJump::writeTo)
                 .add(lost::writeTo)
                 .add(idGap::writeTo)
                 .add(chain::writeTo);
     }
 
     void readContinuity(ByteReader in) {
-        pendingLeap = in.optional(Leap::read);
+        pendingLeap = in.optional(CounterJump::read);
         lost.restore(in);
         idGap.restore(in);
         chain.restore(in);
@@ -474,7 +474,7 @@ public final class HomeReplica {
         if (in.hasMore()) {
             receipts.restore(in);
             recent.restore(in);
-            pendingLeap = in.optional(Leap::read);
+            pendingLeap = in.optional(CounterJump::read);
         } else {
             recent.ended(ofVersion1);
         }

@@ -31,14 +31,14 @@ public record Invariants(long position, long lastId, long epoch, boolean wasMidE
         require(idsRose, "the counter of profile IDs fell", lastId, rules.lastId());
         if (epoch != UNREAD) {
             long added = home.viewBeforeEpoch().epoch() - epoch;
-            require(added == 0 || added == 1 || added >= Leap.LEAST, "the epoch went", epoch, epoch + added);
+            require(added == 0 || added == 1 || added >= CounterJump.LEAST, "the epoch went", epoch, epoch + added);
         }
         // A paused piece of a batch has taken its positions, but is recorded only when it ends.
         if (rules.isMidEvent()) {
             return;
         }
         long start = rules.position() - entries;
-        boolean follows = wasMidEvent || start == position || Leap.between(position, start) != null;
+        boolean follows = wasMidEvent || start == position || CounterJump.between(position, start) != null;
         require(follows, "without an entry or a leap, the position went", position, start);
         Counters counters = rules.counters();
         if (counters.profiles < 0 || counters.identifiers < counters.removedIdentifiers) {

@@ -1,7 +1,7 @@
 package io.idgraph.cluster.state;
 
-import io.idgraph.cluster.request.Receipts;
-import io.idgraph.cluster.request.RecentResults;
+import io.idgraph.cluster.write.request.Receipts;
+import io.idgraph.cluster.write.request.RecentResults;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;

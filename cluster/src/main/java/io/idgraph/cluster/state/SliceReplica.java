@@ -155,7 +155,7 @@ public final class SliceReplica {
     /** The same for a whole write set that this replica made itself. */
     void take(long epoch, WriteSet writeSet) {
         boolean replacesLeftovers = writeSet.startsSlice() && writeSet.afterEpoch() != epoch();
-        if (epoch - writeSet.afterEpoch() >= Leap.LEAST) {
+        if (epoch - writeSet.afterEpoch() >= CounterJump.LEAST) {
             leapFromEpoch = writeSet.afterEpoch();
             leapToEpoch = epoch;
         }

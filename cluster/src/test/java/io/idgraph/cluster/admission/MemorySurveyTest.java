@@ -16,9 +16,9 @@ class MemorySurveyTest {
     @Test
     void aFullTenantKeepsItsReserveWhateverItsNeighbourTakesAndGetsNoMore() {
         assertThat(roomOfFirst(319, 0).forLinks()).isPositive();
-        assertThat(roomOfFirst(320, 0)).isEqualTo(new Room(0, 0, 16 * MIB, 185 * MIB / 2));
+        assertThat(roomOfFirst(320, 0)).isEqualTo(new Headroom(0, 0, 16 * MIB, 185 * MIB / 2));
 
-        assertThat(roomOfFirst(320, 60)).isEqualTo(new Room(-60 * MIB, -60 * MIB, 16 * MIB, 65 * MIB / 2));
+        assertThat(roomOfFirst(320, 60)).isEqualTo(new Headroom(-60 * MIB, -60 * MIB, 16 * MIB, 65 * MIB / 2));
         assertThat(roomOfFirst(336, 60).forRetractions()).isZero();
     }
 
@@ -36,7 +36,7 @@ class MemorySurveyTest {
     }
 
     /** On a node whose tables may take 400 MiB. */
-    private Room roomOfFirst(long ownMib, long neighbourMib) {
+    private Headroom roomOfFirst(long ownMib, long neighbourMib) {
         var byTenant = new Int2ObjectOpenHashMap<>(
                 Map.of(1, new MemorySurvey.Use(ownMib * MIB, 0), 2, new MemorySurvey.Use(neighbourMib * MIB, 0)));
         return MemorySurvey.take(byTenant, byTenant.get(1).plus(byTenant.get(2)), 400 * MIB, 500 * MIB, ceilings)

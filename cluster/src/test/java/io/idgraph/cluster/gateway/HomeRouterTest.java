@@ -2,6 +2,7 @@ package io.idgraph.cluster.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;

@@ -2,11 +2,11 @@ package io.idgraph.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.request.RequestId;
-import io.idgraph.cluster.request.WriteCall;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.write.request.RequestId;
+import io.idgraph.cluster.write.request.WriteCall;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.platform.Beat;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
 import io.idgraph.simulated.World;
@@ -33,7 +33,7 @@ class ProposerTest {
 
     @BeforeEach
     void aTickHasJustBegun() {
-        platform.beat().start(Beat.Settings.DEFAULT);
+        platform.beat().start(GroupCommit.Settings.DEFAULT);
         while (world.millis() < 1_000
                 || platform.beat().millisUntilCollectorsTick()
                         != platform.beat().collectorsTickMillis()) {
@@ -110,7 +110,7 @@ class ProposerTest {
                 results.add(CompletableFuture.completedFuture(null))) {
             if (in.skipIf(Command.MIXED_BATCH)) {
                 RequestId.read(in);
-                var parts = new MixedParts(entry);
+                var parts = new MultiTenantParts(entry);
                 parts.read(in);
                 commands.add("part " + parts.tenant(0));
             } else {

@@ -2,11 +2,11 @@ package io.idgraph.cluster.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.request.Receipts;
-import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.Chunk.Ends;
 import io.idgraph.cluster.transfer.Fragments;
+import io.idgraph.cluster.write.request.Receipts;
+import io.idgraph.cluster.write.request.RecentResults;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
@@ -54,7 +54,7 @@ class HomeOwnershipTest {
     void aHomeThatArrivesAfterALossLeaps() {
         var slice = new SliceReplica(new Slice(new Keys(1), memory));
         var before = new HomeOwnership(this::emptyHome);
-        before.resumeAfterLoss(new Leap(1_000_000), slice);
+        before.resumeAfterLoss(new CounterJump(1_000_000), slice);
         HomeOwnership receiver = restored(before);
 
         List<byte[]> arrays = arraysOf(emptyHome().snapshot());
@@ -64,7 +64,7 @@ class HomeOwnershipTest {
                     slice);
         }
 
-        assertThat(receiver.require().positionAfter(1)).isGreaterThan(Leap.LEAST);
+        assertThat(receiver.require().positionAfter(1)).isGreaterThan(CounterJump.LEAST);
     }
 
     private HomeReplica emptyHome() {

@@ -3,8 +3,8 @@ package io.idgraph.cluster.state;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.idgraph.cluster.request.Receipts;
-import io.idgraph.cluster.request.RecentResults;
+import io.idgraph.cluster.write.request.Receipts;
+import io.idgraph.cluster.write.request.RecentResults;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
@@ -46,7 +46,11 @@ class InvariantsTest {
 
     @Test
     void leapsOfEveryReleasePassEvenIntoALowerSeries() {
-        for (Leap leap : List.of(new Leap(60_000_000), new Leap(0), new Leap(60_000_000, true), new Leap(0, true))) {
+        for (CounterJump leap : List.of(
+                new CounterJump(60_000_000),
+                new CounterJump(0),
+                new CounterJump(60_000_000, true),
+                new CounterJump(0, true))) {
             Invariants before = at(100, ProfileIds.inSeries(130_000, 50));
             leap.applyTo(rules);
             rules.counters().position += 2;
@@ -68,10 +72,10 @@ class InvariantsTest {
 
     @Test
     void epochsRiseByOneOrByALeap() {
-        home.beginWith(new Leap(5));
+        home.beginWith(new CounterJump(5));
         long epoch = home.view().epoch();
 
-        for (long earlier : List.of(epoch, epoch - 1, epoch - Leap.LEAST)) {
+        for (long earlier : List.of(epoch, epoch - 1, epoch - CounterJump.LEAST)) {
             assertThatNoException().isThrownBy(() -> new Invariants(0, 0, earlier, false).checkAfter(home, 0));
         }
         assertBreach(new Invariants(0, 0, epoch - 2, false), 0, "the epoch went");

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.graph.identifier.Digests;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PhoneScreen;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.identifier.Wrappings;
 import java.text.Normalizer;
 import java.util.List;
@@ -46,11 +46,11 @@ final class Repairs {
 
     private static final int LONGEST = 2048;
 
-    private final Supplier<Spelling> spelling;
+    private final Supplier<Normalisation> spelling;
     private @Nullable Normaliser normaliser;
 
     /** The tenant's spelling is asked for only if a value needs it. */
-    Repairs(Supplier<Spelling> spelling) {
+    Repairs(Supplier<Normalisation> spelling) {
         this.spelling = spelling;
     }
 

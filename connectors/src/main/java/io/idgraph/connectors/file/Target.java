@@ -1,6 +1,6 @@
 package io.idgraph.connectors.file;
 
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.util.function.Supplier;
 
 /**
@@ -8,4 +8,4 @@ import java.util.function.Supplier;
  *
  * @param spelling fixed once the tenant has an identifier. It is asked for only if a value needs it
  */
-public record Target(String tenant, Supplier<Spelling> spelling) {}
+public record Target(String tenant, Supplier<Normalisation> spelling) {}

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.EventFormat;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -77,7 +77,7 @@ class MisleadingFilesTest {
     void aLostZeroIsPutBackOnlyWhereNoLocalNumberLooksTheSame(String region, String cell, String phone)
             throws IOException {
         var rows = new CsvRows(
-                text("phone\n" + cell), CsvOptions.DEFAULT, new Target("shop", () -> new Spelling(region, false)));
+                text("phone\n" + cell), CsvOptions.DEFAULT, new Target("shop", () -> new Normalisation(region, false)));
 
         assertThat(rows.next().identifiers()).containsExactly("phone:" + phone);
     }

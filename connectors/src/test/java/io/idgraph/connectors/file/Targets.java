@@ -1,9 +1,9 @@
 package io.idgraph.connectors.file;
 
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 
 final class Targets {
-    static final Target SHOP = new Target("shop", () -> new Spelling(null, false));
+    static final Target SHOP = new Target("shop", () -> new Normalisation(null, false));
 
     private Targets() {}
 }

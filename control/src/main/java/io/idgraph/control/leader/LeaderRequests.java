@@ -9,8 +9,8 @@ import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.catalog.Update;
-import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.ClusterViews;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.LeaderTransfer;
 import io.idgraph.control.placement.Sizing;
@@ -45,11 +45,11 @@ public final class LeaderRequests {
         return catalog;
     }
 
-    public CompletableFuture<ByteWriter> answer(Ask ask, long knownVersion, ByteReader in) {
-        if (ask == Ask.MORE_CHANGES) {
+    public CompletableFuture<ByteWriter> answer(ControlRequest ask, long knownVersion, ByteReader in) {
+        if (ask == ControlRequest.MORE_CHANGES) {
             return CompletableFuture.completedFuture(Update.write(catalog, knownVersion));
         }
-        if (ask == Ask.HEARTBEAT) {
+        if (ask == ControlRequest.HEARTBEAT) {
             Report report = Report.read(in);
             int knownRoster = in.i32();
             if (report.load() != null && in.remaining() > 0) {
@@ -57,8 +57,9 @@ public final class LeaderRequests {
             }
             return answerHeartbeat(report, knownRoster, knownVersion);
         }
-        String account =
-                ask == Ask.CREATE_KEY || ask == Ask.REVOKE_KEY ? ask + " " + in.string() : WaitingRequests.SHARED;
+        String account = ask == ControlRequest.CREATE_KEY || ask == ControlRequest.REVOKE_KEY
+                ? ask + " " + in.string()
+                : WaitingRequests.SHARED;
         return coordinator
                 .requests()
                 .unlessBusy(
@@ -74,7 +75,9 @@ public final class LeaderRequests {
                                     return perform(ask, knownVersion, in);
                                 })
                                 .thenApply(_ -> Update.write(catalog, knownVersion))
-                                .thenApply(out -> ask == Ask.VIEW ? ClusterViews.write(coordinator.view(), out) : out));
+                                .thenApply(out -> ask == ControlRequest.VIEW
+                                        ? ClusterViews.write(coordinator.view(), out)
+                                        : out));
     }
 
     private CompletableFuture<ByteWriter> answerHeartbeat(Report report, int knownRoster, long knownVersion) {
@@ -91,7 +94,7 @@ public final class LeaderRequests {
                 });
     }
 
-    private CompletableFuture<Void> perform(Ask ask, long knownVersion, ByteReader in) {
+    private CompletableFuture<Void> perform(ControlRequest ask, long knownVersion, ByteReader in) {
         return switch (ask) {
             case ENSURE_TENANTS -> ensureTenants(in.list(ByteReader::string));
             case WIDEN_TENANT -> widenTenant(in.smallVarint(), in.smallVarint());

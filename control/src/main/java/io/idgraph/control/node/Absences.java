@@ -1,7 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.catalog.ShardEntry;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class Absences {
         asked = round;
         long deadline = loop.millis() + ASKING_MILLIS;
         Futures.whenDone(link.refresh(deadline), (_, _) -> round.complete(null));
-        Futures.whenDone(link.spread(peers(), Ask.FETCH, _ -> {}, deadline), (unanswered, _) -> {
+        Futures.whenDone(link.spread(peers(), ControlRequest.FETCH, _ -> {}, deadline), (unanswered, _) -> {
             if (unanswered != null && unanswered.isEmpty()) {
                 round.complete(null);
             }

@@ -3,7 +3,7 @@ package io.idgraph.control.node;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.CatalogImage;
 import io.idgraph.control.catalog.Update;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -31,7 +31,7 @@ final class CatalogPieces {
     private boolean isFetching;
 
     /** Where to fetch from, if the catalog there has reached this version. */
-    record Source(Ask ask, long versionMin, Function<ByteWriter, CompletableFuture<ByteReader>> call) {}
+    record Source(ControlRequest ask, long versionMin, Function<ByteWriter, CompletableFuture<ByteReader>> call) {}
 
     CatalogPieces(Loop loop, CatalogCopy copy) {
         this.loop = loop;

@@ -2,7 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.NodeEntry;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Calls;
@@ -70,7 +70,7 @@ final class ClockJury {
         return calls.call(
                         juror.id(),
                         Method.CONTROL,
-                        Ask.CLOCK.request(copy.catalog().version()),
+                        ControlRequest.CLOCK.request(copy.catalog().version()),
                         ClockVote.CALL_MILLIS)
                 .thenAccept(reading -> {
                     reading.varint(); // The version of its catalog.

@@ -6,7 +6,7 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Calls;
@@ -53,24 +53,24 @@ public final class ControlLink {
         refreshes = new PacedJob(
                 loop,
                 () -> Math.max(REFRESH_REST_MILLIS_MIN, copy.catalog().nodes().size()),
-                () -> askLeader(Ask.REFRESH, _ -> {}, loop.millis() + ROUND_MILLIS));
+                () -> askLeader(ControlRequest.REFRESH, _ -> {}, loop.millis() + ROUND_MILLIS));
     }
 
     public void start(GroupCalls started) {
         groupCalls = started;
     }
 
-    /** Answers a peer's {@link Ask#CATCH_UP}. A disk that cannot be written does not hold up the answer. */
+    /** Answers a peer's {@link ControlRequest#CATCH_UP}. A disk that cannot be written does not hold up the answer. */
     public CompletableFuture<Boolean> catchUpWith(String peer, long version) {
         return copy.catalog().version() >= version ? copy.save() : fetch(peer).thenCompose(_ -> copy.save());
     }
 
-    /** Answers a peer's {@link Ask#PIECE} from this catalog. */
+    /** Answers a peer's {@link ControlRequest#PIECE} from this catalog. */
     public ByteWriter piece(Catalog catalog, long versionMin, ByteReader in) {
         return pieces.answer(catalog, versionMin, in);
     }
 
-    /** Answers a peer's {@link Ask#DROP_KEY}. It fails unless that is saved, since a restart would bring the key back. */
+    /** Answers a peer's {@link ControlRequest#DROP_KEY}. It fails unless that is saved, since a restart would bring the key back. */
     public CompletableFuture<?> dropKey(String peer, long version, KeyHash hash) {
 
         return catchUpWith(peer, version).thenAccept(isSaved -> {
@@ -81,7 +81,7 @@ public final class ControlLink {
     }
 
     /** Gives the part of the reply that follows the update. */
-    CompletableFuture<ByteReader> askLeader(Ask ask, Consumer<ByteWriter> body, long deadline) {
+    CompletableFuture<ByteReader> askLeader(ControlRequest ask, Consumer<ByteWriter> body, long deadline) {
         if (groupCalls == null) {
             return ServiceException.failed(Failure.UNAVAILABLE, "this node is starting");
         }
@@ -94,12 +94,12 @@ public final class ControlLink {
 
     /** For changes that need no decision of the leader's. */
     CompletableFuture<Void> commit(long deadline, Change... changes) {
-        return askLeader(Ask.RECOVER_TENANT, out -> out.list(List.of(changes), Change::writeTo), deadline)
+        return askLeader(ControlRequest.RECOVER_TENANT, out -> out.list(List.of(changes), Change::writeTo), deadline)
                 .thenAccept(_ -> {});
     }
 
     /** For a request that may be repeated. It is sent again if a round passes in silence, as after a lost message. */
-    CompletableFuture<ByteReader> askLeaderUntilAnswered(Ask ask, Consumer<ByteWriter> body, long deadline) {
+    CompletableFuture<ByteReader> askLeaderUntilAnswered(ControlRequest ask, Consumer<ByteWriter> body, long deadline) {
         var result = new CompletableFuture<ByteReader>();
         Futures.forward(askLeader(ask, body, deadline), result);
         for (long delay = ROUND_MILLIS; loop.millis() + delay < deadline; delay += ROUND_MILLIS) {
@@ -167,11 +167,11 @@ public final class ControlLink {
     }
 
     /** Gives the part of the reply that follows the update. */
-    CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body) {
+    CompletableFuture<ByteReader> askPeer(String peer, ControlRequest ask, Consumer<ByteWriter> body) {
         return askPeer(peer, ask, body, ROUND_MILLIS);
     }
 
-    CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body, long millis) {
+    CompletableFuture<ByteReader> askPeer(String peer, ControlRequest ask, Consumer<ByteWriter> body, long millis) {
         long deadline = loop.millis() + millis;
         return calls.call(
                         peer,
@@ -182,7 +182,8 @@ public final class ControlLink {
     }
 
     /** Has the loops save a copy as new as this one, and gives the nodes of those that did not confirm it. */
-    CompletableFuture<List<String>> spread(List<String> nodes, Ask ask, Consumer<ByteWriter> body, long deadline) {
+    CompletableFuture<List<String>> spread(
+            List<String> nodes, ControlRequest ask, Consumer<ByteWriter> body, long deadline) {
         List<String> unconfirmed = new ArrayList<>(nodes);
         List<CompletableFuture<Boolean>> answers = nodes.stream()
                 .map(node -> new InsistentCall(loop, millis -> askPeer(node, ask, body, millis), deadline)
@@ -226,7 +227,7 @@ public final class ControlLink {
     }
 
     CompletableFuture<ByteReader> fetch(String peer) {
-        return askPeer(peer, Ask.FETCH, _ -> {});
+        return askPeer(peer, ControlRequest.FETCH, _ -> {});
     }
 
     /** @param peer null for the control leader */
@@ -253,8 +254,8 @@ public final class ControlLink {
         if (nextChanges.isDone()) {
             long before = copy.catalog().version();
             CompletableFuture<ByteReader> reply = peer == null
-                    ? callLeader(Ask.MORE_CHANGES.request(before))
-                    : callPeer(peer, Ask.FETCH.request(before));
+                    ? callLeader(ControlRequest.MORE_CHANGES.request(before))
+                    : callPeer(peer, ControlRequest.FETCH.request(before));
             nextChanges = reply.thenAccept(in -> {
                 copy.take(Update.read(in));
                 if (copy.catalog().version() == before) {
@@ -275,10 +276,12 @@ public final class ControlLink {
         String any = anyOf(knownNodes());
         return List.of(
                 new CatalogPieces.Source(
-                        Ask.PIECE, Math.max(next, withheld.nearVersion()), request -> callPeer(any, request)),
+                        ControlRequest.PIECE,
+                        Math.max(next, withheld.nearVersion()),
+                        request -> callPeer(any, request)),
                 peer == null
-                        ? new CatalogPieces.Source(Ask.LEADERS_PIECE, next, this::callLeader)
-                        : new CatalogPieces.Source(Ask.PIECE, next, request -> callPeer(peer, request)));
+                        ? new CatalogPieces.Source(ControlRequest.LEADERS_PIECE, next, this::callLeader)
+                        : new CatalogPieces.Source(ControlRequest.PIECE, next, request -> callPeer(peer, request)));
     }
 
     private CompletableFuture<ByteReader> callLeader(ByteWriter request) {

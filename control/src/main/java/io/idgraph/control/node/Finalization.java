@@ -2,7 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.Change;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Failure;
@@ -26,7 +26,7 @@ record Finalization(Loop loop, CatalogCopy copy, ControlLink link, long deadline
     /** Each member is asked too, since one that is down may come back with another release than the catalog has. */
     private CompletableFuture<Integer> raiseTo(int level) {
         requireNoOlderRelease(level);
-        return link.spread(link.members(), Ask.SUPPORTS_LEVEL, out -> out.varint(level), endOfSpread())
+        return link.spread(link.members(), ControlRequest.SUPPORTS_LEVEL, out -> out.varint(level), endOfSpread())
                 .thenCompose(silent -> {
                     requireNone(
                             silent,
@@ -39,7 +39,7 @@ record Finalization(Loop loop, CatalogCopy copy, ControlLink link, long deadline
                         requireNoOlderRelease(level);
                         throw new ServiceException(Failure.UNAVAILABLE, "a node changed its release during the call");
                     }
-                    return link.spread(link.members(), Ask.CATCH_UP, _ -> {}, endOfSpread());
+                    return link.spread(link.members(), ControlRequest.CATCH_UP, _ -> {}, endOfSpread());
                 })
                 .thenApply(_ -> level);
     }

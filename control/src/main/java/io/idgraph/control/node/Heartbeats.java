@@ -2,7 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.message.LeaderRoster;
 import io.idgraph.control.message.NodeLoad;
 import io.idgraph.control.message.Report;
@@ -152,26 +152,27 @@ public final class Heartbeats {
             }
         };
 
-        Futures.whenDone(link.askLeader(Ask.HEARTBEAT, body, loop.millis() + CALL_MILLIS), loop, (reply, thrown) -> {
-            calling = false;
-            // Whatever happens to them all at once, the nodes then send about 2,000 beats a second at most.
-            restEnd = loop.millis() + copy.catalog().nodes().size() / 2;
-            if (thrown != null) {
-                link.fetchFromSomePeer();
-                return;
-            }
-            lastHeard = report;
-            answeredMillis = loop.millis();
-            copy.leaderAnswered();
-            news.leaderAnswered();
-            replicas.foundGroups(copy.catalog());
-            replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
-            accountedFor = reply.bool();
-            if (reply.bool()) { // The leader lacks this node's loads, and plans nothing without them.
-                nextLoads = loop.millis();
-                nextBeat = nextLoads;
-            }
-            roster = roster.updatedBy(reply);
-        });
+        Futures.whenDone(
+                link.askLeader(ControlRequest.HEARTBEAT, body, loop.millis() + CALL_MILLIS), loop, (reply, thrown) -> {
+                    calling = false;
+                    // Whatever happens to them all at once, the nodes then send about 2,000 beats a second at most.
+                    restEnd = loop.millis() + copy.catalog().nodes().size() / 2;
+                    if (thrown != null) {
+                        link.fetchFromSomePeer();
+                        return;
+                    }
+                    lastHeard = report;
+                    answeredMillis = loop.millis();
+                    copy.leaderAnswered();
+                    news.leaderAnswered();
+                    replicas.foundGroups(copy.catalog());
+                    replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
+                    accountedFor = reply.bool();
+                    if (reply.bool()) { // The leader lacks this node's loads, and plans nothing without them.
+                        nextLoads = loop.millis();
+                        nextBeat = nextLoads;
+                    }
+                    roster = roster.updatedBy(reply);
+                });
     }
 }

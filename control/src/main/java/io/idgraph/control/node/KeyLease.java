@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.idgraph.control.api.ClusterLevel;
 import io.idgraph.control.api.Feature;
 import io.idgraph.control.catalog.Update;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Failure;
@@ -72,7 +72,7 @@ public final class KeyLease {
         Futures.onSuccess(firstContact, _ -> tick());
     }
 
-    /** Answers {@link Ask#CONFIRM}. */
+    /** Answers {@link ControlRequest#CONFIRM}. */
     public ByteWriter answer(long knownVersion) {
         // An update from a version beyond this copy's would be the whole catalog.
         return Update.write(
@@ -139,7 +139,8 @@ public final class KeyLease {
     private CompletableFuture<Void> refreshIfDue() {
         long askedAt = loop.millis();
         return isDue()
-                ? link.askLeader(Ask.REFRESH, _ -> {}, askedAt + CALL_MILLIS).thenRun(() -> confirm(askedAt))
+                ? link.askLeader(ControlRequest.REFRESH, _ -> {}, askedAt + CALL_MILLIS)
+                        .thenRun(() -> confirm(askedAt))
                 : completedFuture(null);
     }
 
@@ -168,7 +169,7 @@ public final class KeyLease {
     /** Takes the peer's news and lease, and tells whether it has voted. Never fails. */
     private CompletableFuture<Boolean> ask(String peer, long millis) {
         long askedAt = loop.millis();
-        return link.askPeer(peer, Ask.CONFIRM, _ -> {}, millis)
+        return link.askPeer(peer, ControlRequest.CONFIRM, _ -> {}, millis)
                 .thenApply(reply -> {
                     boolean hasVoted = reply.bool();
                     confirm(askedAt - reply.varint());

@@ -16,8 +16,8 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.LossRecords;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
-import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.ClusterViews;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.LoopIds;
@@ -66,7 +66,7 @@ public final class LocalAdministration implements Administration {
     private final Heartbeats heartbeats;
     private final Absences absences;
     private final KeyLease lease;
-    private final Gathering gathering;
+    private final RestoreBarrier gathering;
     private final CompletableFuture<Void> firstContact;
     private final TimeLimit limit;
     private @Nullable CompletableFuture<ClusterView> view;
@@ -80,7 +80,7 @@ public final class LocalAdministration implements Administration {
             Heartbeats heartbeats,
             Absences absences,
             KeyLease lease,
-            Gathering gathering) {
+            RestoreBarrier gathering) {
         this(loop, copy, link, directory, heartbeats, absences, lease, gathering, TimeLimit.NONE);
     }
 
@@ -92,7 +92,7 @@ public final class LocalAdministration implements Administration {
             Heartbeats heartbeats,
             Absences absences,
             KeyLease lease,
-            Gathering gathering,
+            RestoreBarrier gathering,
             TimeLimit limit) {
         this.limit = limit;
         this.loop = loop;
@@ -149,7 +149,8 @@ public final class LocalAdministration implements Administration {
         List<String> members = directory.nodesOf(ShardEntry.CONTROL_GROUP);
         List<Long> knownAt = new ArrayList<>();
         return Futures.allEnded(members.stream()
-                        .map(member -> link.askPeer(member, Ask.DELETION_AGE, out -> out.varint(number), millis)
+                        .map(member -> link.askPeer(
+                                        member, ControlRequest.DELETION_AGE, out -> out.varint(number), millis)
                                 .thenAccept(reply -> knownAt.add(loop.millis() - reply.varint())))
                         .toList())
                 .thenApply(_ -> {
@@ -201,7 +202,7 @@ public final class LocalAdministration implements Administration {
     public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name) {
         return Futures.attempt(() -> {
             var key = new KeyEntry(hash, tenant, scope, directory.roughMillis(), name);
-            return link.askLeader(Ask.CREATE_KEY, out -> key.writeTo(out.string(tenant)), deadline())
+            return link.askLeader(ControlRequest.CREATE_KEY, out -> key.writeTo(out.string(tenant)), deadline())
                     .thenApply(_ ->
                             Objects.requireNonNullElse(copy.catalog().keys().find(hash), key));
         });
@@ -230,13 +231,13 @@ public final class LocalAdministration implements Administration {
                         .or(() -> Optional.ofNullable(copy.catalog().keys().findRevoked(keyId)))
                         .orElseThrow(LocalAdministration::noSuchKey))
                 .thenCompose(hash -> link.askLeaderUntilAnswered(
-                                Ask.REVOKE_KEY, out -> hash.writeTo(out.string(tenant)), deadline)
+                                ControlRequest.REVOKE_KEY, out -> hash.writeTo(out.string(tenant)), deadline)
                         .thenCompose(_ -> spreadRevocation(hash)));
     }
 
     private CompletableFuture<List<String>> spreadRevocation(KeyHash hash) {
         long deadline = Math.min(loop.millis() + ControlLink.SPREAD_MILLIS, deadline() - ANSWER_MILLIS);
-        return link.spread(link.mayServe(), Ask.DROP_KEY, hash::writeTo, deadline);
+        return link.spread(link.mayServe(), ControlRequest.DROP_KEY, hash::writeTo, deadline);
     }
 
     @Override
@@ -278,7 +279,7 @@ public final class LocalAdministration implements Administration {
     }
 
     private CompletableFuture<ClusterView> fetchView() {
-        return link.askLeader(Ask.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
+        return link.askLeader(ControlRequest.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
                 .thenApply(ClusterViews::read)
                 .exceptionallyCompose(_ ->
                         surveyProblems().thenApply(problems -> Observations.NONE.view(copy.catalog(), null, problems)))
@@ -291,7 +292,7 @@ public final class LocalAdministration implements Administration {
         long deadline = deadline();
         return link.refresh(deadline)
                 .thenRun(() -> requireCanLeave(node))
-                .thenCompose(_ -> link.askLeader(Ask.DECOMMISSION, out -> out.string(node), deadline))
+                .thenCompose(_ -> link.askLeader(ControlRequest.DECOMMISSION, out -> out.string(node), deadline))
                 .thenRun(() -> {
                     if (isActive(node)) {
                         throw tooFewNodes(node);
@@ -389,7 +390,7 @@ public final class LocalAdministration implements Administration {
                         Stream.of(link.localNode()), link.knownNodes().stream())
                 .distinct()
                 .limit(NODES_ASKED_MAX)
-                .map(node -> link.askPeer(node, Ask.PROBLEMS, _ -> {})
+                .map(node -> link.askPeer(node, ControlRequest.PROBLEMS, _ -> {})
                         .thenApply(reply -> found.addAll(reply.list(in -> new NodeProblem(node, Problem.read(in)))))
                         .exceptionally(_ -> false))
                 .toList();

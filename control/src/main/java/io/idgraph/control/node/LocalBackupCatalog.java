@@ -12,7 +12,7 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.SettingDates;
 import io.idgraph.control.catalog.TenantRecord;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.TimeLimit;
 import java.util.Collection;
@@ -184,7 +184,8 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
 
     private CompletableFuture<Void> spread(long deadline) {
         long until = Math.min(deadline, loop.millis() + ControlLink.SPREAD_MILLIS);
-        return link.spread(link.members(), Ask.CATCH_UP, _ -> {}, until).thenAccept(_ -> {});
+        return link.spread(link.members(), ControlRequest.CATCH_UP, _ -> {}, until)
+                .thenAccept(_ -> {});
     }
 
     /** A home's move counts, since its old shard's log does not show whether the disks are from before that. */

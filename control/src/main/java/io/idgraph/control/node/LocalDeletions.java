@@ -7,7 +7,7 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.SettingDates;
 import io.idgraph.control.catalog.TenantRecord;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.CallOrder;
 import io.idgraph.rpc.Failure;
@@ -86,7 +86,7 @@ record LocalDeletions(Loop loop, CatalogCopy copy, ControlLink link) implements 
                 .thenCompose(_ -> link.spread(
                         Stream.concat(link.members().stream(), copy.catalog().unconfirmedLeavers().stream())
                                 .toList(),
-                        Ask.CATCH_UP,
+                        ControlRequest.CATCH_UP,
                         _ -> {},
                         Math.min(loop.millis() + ControlLink.SPREAD_MILLIS, deadline - ANSWER_MILLIS)));
     }

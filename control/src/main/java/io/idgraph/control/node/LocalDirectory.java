@@ -13,7 +13,7 @@ import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
@@ -118,7 +118,7 @@ public final class LocalDirectory implements Directory {
                         ? SettingChanges.overtaken()
                         : link.spread(
                                 link.mayServe(),
-                                Ask.CATCH_UP,
+                                ControlRequest.CATCH_UP,
                                 _ -> {},
                                 loop.millis() + Math.min(ControlLink.SPREAD_MILLIS, (deadline - loop.millis()) / 2)));
     }
@@ -278,7 +278,7 @@ public final class LocalDirectory implements Directory {
                 .thenCompose(_ -> requireListed(tenant).partitions() >= partitions
                         ? CompletableFuture.completedFuture(null)
                         : link.askLeader(
-                                        Ask.WIDEN_TENANT,
+                                        ControlRequest.WIDEN_TENANT,
                                         out -> out.varint(tenant.id()).varint(partitions),
                                         deadline)
                                 .thenAccept(_ -> {}))

@@ -7,7 +7,7 @@ import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.Leaps;
 import io.idgraph.control.catalog.TenantRecord;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
@@ -34,13 +34,16 @@ final class LocalStandIns implements StandIns {
         this.link = link;
         wishes = new Batches<>(
                 link,
-                (all, deadline) ->
-                        link.askLeader(Ask.MAKE_STAND_INS, out -> out.list(all, Consumer::accept), deadline));
+                (all, deadline) -> link.askLeader(
+                        ControlRequest.MAKE_STAND_INS, out -> out.list(all, Consumer::accept), deadline));
         endings = new Batches<>(
                 link,
                 (all, deadline) -> link.commit(deadline, all.toArray(Change[]::new))
                         .thenCompose(_ -> link.spread(
-                                link.members(), Ask.CATCH_UP, _ -> {}, loop.millis() + ControlLink.SPREAD_MILLIS)));
+                                link.members(),
+                                ControlRequest.CATCH_UP,
+                                _ -> {},
+                                loop.millis() + ControlLink.SPREAD_MILLIS)));
     }
 
     /** The ID is drawn here, so that a repeat of the request does nothing, and a rival's stand-in is told from this one. */

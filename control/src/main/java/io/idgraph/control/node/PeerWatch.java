@@ -1,7 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.catalog.NodeEntry;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
@@ -126,7 +126,7 @@ public final class PeerWatch {
 
     private void readClock(String peer) {
         long asked = loop.millis();
-        ByteWriter request = Ask.CLOCK.request(copy.catalog().version());
+        ByteWriter request = ControlRequest.CLOCK.request(copy.catalog().version());
         Futures.onSuccess(calls.call(peer, Method.CONTROL, request, ClockVote.CALL_MILLIS), reading -> {
             news.heardOf(peer, reading.varint());
             if (loop.millis() - asked <= ClockVote.CALL_MILLIS) {

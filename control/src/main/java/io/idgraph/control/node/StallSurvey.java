@@ -5,7 +5,7 @@ import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.control.catalog.ShardEntry;
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
@@ -54,25 +54,25 @@ public final class StallSurvey {
         silent = new ArrayList<>(link.knownNodes());
     }
 
-    /** Answers {@link Ask#STALLS}, {@link Ask#ACCEPT_LOSS} or {@link Ask#VOUCH}. */
+    /** Answers {@link ControlRequest#STALLS}, {@link ControlRequest#ACCEPT_LOSS} or {@link ControlRequest#VOUCH}. */
     public static void answer(
-            Ask ask,
+            ControlRequest ask,
             ByteReader in,
             Replicas replicas,
             Catalog catalog,
             Consumer<List<String>> onVouch,
             long nowMillis,
             ByteWriter out) {
-        if (ask != Ask.STALLS && (replicas.self() == null || nowMillis > in.zigzag())) {
+        if (ask != ControlRequest.STALLS && (replicas.self() == null || nowMillis > in.zigzag())) {
             throw new ServiceException(
                     Failure.UNAVAILABLE, "the order came too late, or the node is still reading its disk");
         }
-        if (ask == Ask.ACCEPT_LOSS) {
+        if (ask == ControlRequest.ACCEPT_LOSS) {
             List<Integer> groups = Lists.readShards(in);
             List<String> gone = Lists.readNodes(in);
             replicas.acceptLoss(groups, gone);
             in.list(Stall::read).forEach(stall -> Copies.acceptLoss(stall, gone, replicas, catalog));
-        } else if (ask == Ask.VOUCH) {
+        } else if (ask == ControlRequest.VOUCH) {
             replicas.vouch();
             onVouch.accept(in.hasMore() ? Lists.readNodes(in) : List.of());
         }
@@ -107,7 +107,7 @@ public final class StallSurvey {
     }
 
     static CompletableFuture<StallSurvey> of(ControlLink link) {
-        return new StallSurvey(link).gather(node -> link.askPeer(node, Ask.STALLS, _ -> {}));
+        return new StallSurvey(link).gather(node -> link.askPeer(node, ControlRequest.STALLS, _ -> {}));
     }
 
     StallReport report() {
@@ -132,7 +132,7 @@ public final class StallSurvey {
                                 report().stalls().stream().flatMap(stall -> stall.absent().stream()))
                         .flatMap(loops -> loops));
         List<Integer> groups = report().stalls().stream().map(Stall::group).toList();
-        return order(Ask.ACCEPT_LOSS, link.knownNodes(), out -> {
+        return order(ControlRequest.ACCEPT_LOSS, link.knownNodes(), out -> {
             Lists.writeShards(groups, out);
             Lists.writeNodes(gone, out);
             out.list(copies.ofShardsWithoutAny(), Stall::write);
@@ -140,7 +140,7 @@ public final class StallSurvey {
     }
 
     CompletableFuture<StallSurvey> vouch(List<String> nodes, int level) {
-        return order(Ask.VOUCH, LoopIds.within(nodes, link.knownNodes().stream()), out -> {
+        return order(ControlRequest.VOUCH, LoopIds.within(nodes, link.knownNodes().stream()), out -> {
             if (Feature.HISTORY_HOLDS.isOnAt(level)) {
                 Lists.writeNodes(nodes, out);
             }
@@ -148,7 +148,7 @@ public final class StallSurvey {
     }
 
     /** Surveys again the nodes that have answered, and gives those named the order. */
-    private CompletableFuture<StallSurvey> order(Ask ask, List<String> nodes, Consumer<ByteWriter> body) {
+    private CompletableFuture<StallSurvey> order(ControlRequest ask, List<String> nodes, Consumer<ByteWriter> body) {
         return new StallSurvey(link).gather(node -> {
             Long answered = answerMillis.get(node);
             if (answered == null) {
@@ -159,7 +159,7 @@ public final class StallSurvey {
                             node,
                             ask,
                             out -> out.zigzag(answered + ORDER_LASTS_MILLIS).add(body))
-                    : link.askPeer(node, Ask.STALLS, _ -> {});
+                    : link.askPeer(node, ControlRequest.STALLS, _ -> {});
         });
     }
 

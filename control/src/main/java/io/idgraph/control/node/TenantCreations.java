@@ -1,6 +1,6 @@
 package io.idgraph.control.node;
 
-import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteReader;
@@ -45,7 +45,7 @@ final class TenantCreations {
     }
 
     private CompletableFuture<ByteReader> ask(Collection<String> names, long deadline) {
-        return link.askLeader(Ask.ENSURE_TENANTS, out -> out.strings(names), deadline);
+        return link.askLeader(ControlRequest.ENSURE_TENANTS, out -> out.strings(names), deadline);
     }
 
     private void sendWaiting() {

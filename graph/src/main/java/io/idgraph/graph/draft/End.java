@@ -4,9 +4,9 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.policy.Level;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
+import io.idgraph.graph.policy.Strength;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Member;
@@ -97,7 +97,7 @@ public final class End implements Party {
     }
 
     @Override
-    public Level level(Limits limits) {
+    public Strength level(Limits limits) {
         return limits.levelOf(array, offset);
     }
 

@@ -76,7 +76,7 @@ public final class Normaliser {
         this(phoneRegion, false);
     }
 
-    public static Normaliser of(Spelling spelling) {
+    public static Normaliser of(Normalisation spelling) {
         return new Normaliser(spelling.phoneRegion(), spelling.hashedEmails());
     }
 

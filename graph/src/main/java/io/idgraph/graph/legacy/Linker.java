@@ -26,7 +26,7 @@ final class Linker {
     private final Workspace workspace;
     private final ProfileStore profiles;
     private final PairStore pairs;
-    private final Trial trial;
+    private final MergeCheck trial;
     private final HubWatch hubs;
     private final Merger merger;
     private final Outcomes.Builder outcomes;
@@ -38,7 +38,7 @@ final class Linker {
         pairs = new PairStore(decision);
         outcomes = decision.outcomes();
 
-        trial = new Trial(decision);
+        trial = new MergeCheck(decision);
         hubs = new HubWatch(home);
         merger = new Merger(decision);
     }

@@ -96,23 +96,23 @@ public final class Limits {
         return weakTypes.contains(type) || (vendors != null && weakKinds[vendors.ordinal()]);
     }
 
-    public Level levelOf(byte[] array, int offset) {
+    public Strength levelOf(byte[] array, int offset) {
         if (!isWeak(array, offset)) {
-            return Level.STRONG;
+            return Strength.STRONG;
         }
         Kind kind = edition.kindOf(array, offset);
         boolean isBrowser = kind == Kind.DEVICE
                 || kind == Kind.COOKIE
                 || (kind == Kind.OTHER && VendorTypes.kindOf(PackedIdentifier.type(array, offset)) != null);
-        return isBrowser ? Level.BROWSER : Level.WEAK;
+        return isBrowser ? Strength.BROWSER : Strength.WEAK;
     }
 
     /** The highest level among a profile's members, with or without its emails. */
-    public Level highestLevel(Tally profile, boolean withEmails) {
+    public Strength highestLevel(Tally profile, boolean withEmails) {
         if (profile.count(Kind.LOGIN) > 0 && !weakKinds[Kind.LOGIN.ordinal()]) {
-            return Level.STRONG;
+            return Strength.STRONG;
         }
-        Level level = profile.count(Kind.LOGIN) > 0 ? Level.WEAK : Level.BROWSER;
+        Strength level = profile.count(Kind.LOGIN) > 0 ? Strength.WEAK : Strength.BROWSER;
         if (withEmails) {
             level = level.orHigher(highestContact(profile, Kind.EMAIL, Kind.EMAIL_HASH));
         }
@@ -122,9 +122,9 @@ public final class Limits {
         for (int i = 0; strong > 0 && i < weakOwnTypes.size(); i++) {
             int weak = profile.countOwnType(weakOwnTypes.get(i));
             strong -= weak;
-            level = weak > 0 && VendorTypes.kindOf(weakOwnTypes.get(i)) == null ? level.orHigher(Level.WEAK) : level;
+            level = weak > 0 && VendorTypes.kindOf(weakOwnTypes.get(i)) == null ? level.orHigher(Strength.WEAK) : level;
         }
-        return strong > 0 ? Level.STRONG : level;
+        return strong > 0 ? Strength.STRONG : level;
     }
 
     /** The types that are not built in, and whose counts this asks a {@link Tally} for. */
@@ -189,13 +189,13 @@ public final class Limits {
         return others != null && others.containsAll(own);
     }
 
-    private Level highestContact(Tally profile, Kind kind, String hashType) {
+    private Strength highestContact(Tally profile, Kind kind, String hashType) {
         if (profile.count(kind) == 0) {
-            return Level.BROWSER;
+            return Strength.BROWSER;
         }
         boolean allWeak = weakKinds[kind.ordinal()]
                 || (profile.count(kind) == profile.countHashes(kind) && weakTypes.contains(hashType));
-        return allWeak ? Level.WEAK : Level.STRONG;
+        return allWeak ? Strength.WEAK : Strength.STRONG;
     }
 
     /** What devices, or cookies, add to the members of other types if they are strong, or take from them if weak. */

@@ -11,7 +11,7 @@ public interface Party {
     /** What the end counts as. */
     Kind kind();
 
-    Level level(Limits limits);
+    Strength level(Limits limits);
 
     Member member();
 

@@ -1,7 +1,7 @@
 package io.idgraph.graph.policy;
 
 import io.idgraph.graph.event.Event;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collections;
@@ -86,8 +86,8 @@ public record Policy(
         return upgradedAt + Event.AHEAD_MILLIS_MAX;
     }
 
-    public Spelling spelling() {
-        return new Spelling(phoneRegion, hashedEmails);
+    public Normalisation spelling() {
+        return new Normalisation(phoneRegion, hashedEmails);
     }
 
     public static Policy read(ByteReader in) {

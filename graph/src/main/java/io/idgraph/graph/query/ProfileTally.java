@@ -3,9 +3,9 @@ package io.idgraph.graph.query;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.policy.Level;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
+import io.idgraph.graph.policy.Strength;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.Tally;
@@ -49,7 +49,7 @@ public record ProfileTally(
         }
 
         @Override
-        public Level level(Limits limits) {
+        public Strength level(Limits limits) {
             return limits.levelOf(shown.packed(), 0);
         }
 

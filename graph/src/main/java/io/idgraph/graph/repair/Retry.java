@@ -1,7 +1,7 @@
 package io.idgraph.graph.repair;
 
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.policy.Level;
+import io.idgraph.graph.policy.Strength;
 import io.idgraph.graph.query.Pair;
 import java.util.Comparator;
 
@@ -12,7 +12,7 @@ import java.util.Comparator;
  * @param pair as its profiles spell it
  * @param seenAt the position at which it was found due
  */
-record Retry(Pair pair, boolean cut, Level level, boolean doubted, long mark, long markWhenHeld, long seenAt)
+record Retry(Pair pair, boolean cut, Strength level, boolean doubted, long mark, long markWhenHeld, long seenAt)
         implements Comparable<Retry> {
     static final Comparator<Identifier> BY_TEXT =
             (a, b) -> a.type().equals(b.type()) ? a.compareTo(b) : (a.type() + ':').compareTo(b.type() + ':');

@@ -11,7 +11,7 @@ import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ProfileTally;
 import io.idgraph.graph.query.ReadOp;
 import io.idgraph.graph.query.Rounds;
-import io.idgraph.graph.rules.Trial;
+import io.idgraph.graph.rules.MergeCheck;
 import io.idgraph.graph.state.Claim;
 import java.util.Collection;
 import java.util.HashSet;
@@ -76,7 +76,7 @@ final class RetryCandidates {
         Party b = ofB.party(pair.b());
         Pair shown = Pair.of(ofA.shown(pair.a()), ofB.shown(pair.b()));
         boolean inOrder = shown.a().equals(ofA.shown(pair.a()));
-        Trial trial = new Trial(limits, claim, inOrder ? a : b, inOrder ? b : a, ofA.id() != ofB.id());
+        MergeCheck trial = new MergeCheck(limits, claim, inOrder ? a : b, inOrder ? b : a, ofA.id() != ofB.id());
         long splitFrom = Objects.requireNonNull(due.get(pair));
         if (splitFrom == DuePairs.UNBLOCKED
                 || (Math.max(ofA.splitAt(pair.a()), ofB.splitAt(pair.b())) >= splitFrom

@@ -8,9 +8,9 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.ErasureTombstone;
 import io.idgraph.graph.state.Erasures;
 import io.idgraph.graph.state.EventTimes;
-import io.idgraph.graph.state.Floor;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Fingerprint;
 import java.util.Objects;
@@ -66,7 +66,7 @@ final class Barring {
         }
         int erased = 0;
         for (int rest = leftOut; rest != 0; rest &= rest - 1) {
-            Floor floor = floorOfFirst(rest, home.erasures(), event);
+            ErasureTombstone floor = floorOfFirst(rest, home.erasures(), event);
             erased |= floor != null && event.ts() <= floor.erasedTs() ? Integer.lowestOneBit(rest) : 0;
         }
         return withCompany(event, erased) | home.horizons().leftOutOf(event);
@@ -80,10 +80,10 @@ final class Barring {
     private static void noteRedelivery(Home home, EventCursor event, int set) {
         for (int rest = home.edition().isAtLeast(Edition.FIFTH) ? set : 0; rest != 0; rest &= rest - 1) {
             int offset = event.identifierOffset(Integer.numberOfTrailingZeros(rest));
-            Floor floor = Fingerprint.isAt(event.array(), offset)
+            ErasureTombstone floor = Fingerprint.isAt(event.array(), offset)
                     ? null
                     : home.erasures().floorOf(event.array(), offset);
-            if (floor != null && floor.state() != Floor.State.RETURNED) {
+            if (floor != null && floor.state() != ErasureTombstone.State.RETURNED) {
                 home.erasures().noteRedelivery(floor);
             }
         }
@@ -120,9 +120,9 @@ final class Barring {
     /** A floor's gap is for her return, and not for the late events of her fast device. */
     private static void noteTimeInGaps(Home home, EventCursor link) {
         for (int i = 0; i < link.identifierCount(); i++) {
-            Floor floor = home.erasures().floorOf(link.array(), link.identifierOffset(i));
+            ErasureTombstone floor = home.erasures().floorOf(link.array(), link.identifierOffset(i));
             if (floor != null
-                    && floor.state() != Floor.State.RETURNED
+                    && floor.state() != ErasureTombstone.State.RETURNED
                     && link.ts() <= floor.ts()
                     && !floor.times().include(link.ts())) {
                 new IgnoredTimes(home).note(link.ts(), link.identifier(i));
@@ -135,9 +135,9 @@ final class Barring {
         IgnoredTimes ignored = new IgnoredTimes(home);
         int found = 0;
         for (int i = 0; !ignored.isEmpty() && i < link.identifierCount(); i++) {
-            Floor floor = home.erasures().floorOf(link.array(), link.identifierOffset(i));
+            ErasureTombstone floor = home.erasures().floorOf(link.array(), link.identifierOffset(i));
             if (floor != null
-                    && floor.state() != Floor.State.RETURNED
+                    && floor.state() != ErasureTombstone.State.RETURNED
                     && (floor.ignored().include(link.ts(), link.ts())
                             || ignored.include(link.ts(), link.identifier(i)))) {
                 found |= 1 << i;
@@ -155,8 +155,10 @@ final class Barring {
         Erasures erasures = home.erasures();
         int suppressed = 0;
         for (int rest = erasures.suppressesAny() ? all(event) & ~leftOut : 0; rest != 0; rest &= rest - 1) {
-            Floor floor = floorOfFirst(rest, erasures, event);
-            suppressed |= floor != null && floor.state() == Floor.State.SUPPRESSED ? Integer.lowestOneBit(rest) : 0;
+            ErasureTombstone floor = floorOfFirst(rest, erasures, event);
+            suppressed |= floor != null && floor.state() == ErasureTombstone.State.SUPPRESSED
+                    ? Integer.lowestOneBit(rest)
+                    : 0;
         }
         int people = peopleAmong(event, suppressed);
         for (int rest = people == 0 ? suppressed : people; rest != 0; rest &= rest - 1) {
@@ -168,7 +170,7 @@ final class Barring {
         return leftOut | withCompany(event, suppressed);
     }
 
-    private static @Nullable Floor floorOfFirst(int set, Erasures erasures, EventCursor event) {
+    private static @Nullable ErasureTombstone floorOfFirst(int set, Erasures erasures, EventCursor event) {
         return erasures.floorOf(event.array(), event.identifierOffset(Integer.numberOfTrailingZeros(set)));
     }
 

@@ -45,7 +45,7 @@ final class Cutter {
     private final Steps steps;
     private final Work work;
     private final SplitRetries retries;
-    private final Watch watch;
+    private final HubDetector watch;
     private final End neighbour = new End();
 
     Cutter(Decision decision, Claims claims) {
@@ -58,7 +58,7 @@ final class Cutter {
         work = decision.work();
         splitter = new Splitter(decision);
         retries = new SplitRetries(decision, splitter);
-        watch = new Watch(decision);
+        watch = new HubDetector(decision);
     }
 
     void forEachPair(BiConsumer<End, End> action) {

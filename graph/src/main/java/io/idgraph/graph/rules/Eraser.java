@@ -15,11 +15,11 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Erasure;
-import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.IgnoredSpans;
 import io.idgraph.graph.state.TaskList;
 import io.idgraph.graph.state.Times;
+import io.idgraph.graph.state.Tombstones;
 import io.idgraph.graph.table.Fingerprint;
 import java.util.HashSet;
 import java.util.List;
@@ -63,11 +63,11 @@ final class Eraser {
         boolean isFifth = home.edition().isAtLeast(Edition.FIFTH);
         boolean isOfRestore = Fingerprint.isAt(event.array(), event.identifierOffset(0));
         String id = Objects.requireNonNull(event.id());
-        covered = isFifth && isOfRestore ? Bars.timesOf(id, ts) : Times.upTo(ts);
-        ignored = isOfRestore && home.edition().isAtLeast(Edition.SIXTH) ? Bars.ignoredOf(id) : null;
+        covered = isFifth && isOfRestore ? Tombstones.timesOf(id, ts) : Times.upTo(ts);
+        ignored = isOfRestore && home.edition().isAtLeast(Edition.SIXTH) ? Tombstones.ignoredOf(id) : null;
         onlyNamed = event.is(Flags.ONLY_NAMED);
         suppresses = event.is(Flags.SUPPRESS);
-        datesSuppressions = isFifth && (!isOfRestore || Bars.datesASuppression(id));
+        datesSuppressions = isFifth && (!isOfRestore || Tombstones.datesASuppression(id));
         heldPartners.clear();
         long removedBefore = home.counters().removedIdentifiers;
         List<End> ends = IntStream.range(0, workspace.endCount())

@@ -9,7 +9,7 @@ import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.identifier.Kind;
-import io.idgraph.graph.policy.Level;
+import io.idgraph.graph.policy.Strength;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.LinkFlags;
@@ -41,7 +41,7 @@ final class Joiner {
     }
 
     /** Links a pair that has passed its trial, and returns its claim. A long merge is left as steps: see {@link #isPaused}. */
-    Claim link(End a, End b, @Nullable Claim before, Trial trial, boolean released) {
+    Claim link(End a, End b, @Nullable Claim before, MergeCheck trial, boolean released) {
         boolean asItWas = !released && trial.returnsAsItWas();
         boolean introduces = !asItWas && !released && trial.isShared();
         Claim claim = asItWas
@@ -104,7 +104,7 @@ final class Joiner {
     /** A profile that is about to gain more than uncut browsers may be somebody else's, so its cuts are judged anew. */
     private void disturb(ProfileDraft draft, Profile gained) {
         if (draft.profile.mayHaveIntactCuts()
-                && (home.limits().highestLevel(gained, true) != Level.BROWSER || gained.hasCuts())) {
+                && (home.limits().highestLevel(gained, true) != Strength.BROWSER || gained.hasCuts())) {
             profiles.willChange(draft);
             draft.profile.endIntactCuts();
             work.addEdgesSeen(draft.profile.size());

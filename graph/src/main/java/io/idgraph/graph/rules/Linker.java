@@ -38,7 +38,7 @@ final class Linker {
     private final Doubts doubts;
     private final Merger merger;
     private final Joiner joiner;
-    private final Watch watch;
+    private final HubDetector watch;
     private final IgnoredTimes ignoredTimes;
     private final Outcomes.Builder outcomes;
     private final Changes.Writer changes;
@@ -67,7 +67,7 @@ final class Linker {
         doubts = new Doubts(decision, claims);
         merger = new Merger(decision);
         joiner = new Joiner(decision, claims, merger);
-        watch = new Watch(decision);
+        watch = new HubDetector(decision);
         ignoredTimes = new IgnoredTimes(home);
     }
 
@@ -281,7 +281,7 @@ final class Linker {
         if (before != null) {
             watch.noteNewTry(a, b);
         }
-        Trial trial = new Trial(home.limits(), claim, a, b, !a.sharesProfileWith(b));
+        MergeCheck trial = new MergeCheck(home.limits(), claim, a, b, !a.sharesProfileWith(b));
         if (home.limits().matchesHashes()
                 && trial.apart()
                 && a.profile().count(Kind.EMAIL) > 0

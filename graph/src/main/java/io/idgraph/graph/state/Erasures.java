@@ -98,7 +98,7 @@ public final class Erasures {
     }
 
     /** For an entry that has the very values which this floor's erasure removed. Since the fifth edition. */
-    public void noteRedelivery(Floor floor) {
+    public void noteRedelivery(ErasureTombstone floor) {
         noteMention();
         redeliveries.add(floor.periods().getFirst().position(), counters.position);
     }
@@ -113,43 +113,44 @@ public final class Erasures {
     }
 
     /** That of the packed identifier here, or null if it was never erased. */
-    public @Nullable Floor floorOf(byte[] packed, int offset) {
+    public @Nullable ErasureTombstone floorOf(byte[] packed, int offset) {
         boolean mayHave = !isEmpty()
                 && table.contains(
                         Table.PAIRS, table.keys().identifier(packed, offset, PackedIdentifier.length(packed, offset)));
         return mayHave ? floorOf(Fingerprint.of(table.keys(), Identifier.at(packed, offset))) : null;
     }
 
-    public @Nullable Floor floorOf(Fingerprint fingerprint) {
+    public @Nullable ErasureTombstone floorOf(Fingerprint fingerprint) {
         byte[] stored = table.pair(fingerprint.key(), nameOf(fingerprint));
-        return stored == null ? null : Floor.read(fingerprint, new ByteReader(stored));
+        return stored == null ? null : ErasureTombstone.read(fingerprint, new ByteReader(stored));
     }
 
     /** Whether the packed identifier here has been erased, and has not come back. */
     public boolean isErased(byte[] packed, int offset) {
-        Floor floor = floorOf(packed, offset);
-        return floor != null && floor.state() != Floor.State.RETURNED;
+        ErasureTombstone floor = floorOf(packed, offset);
+        return floor != null && floor.state() != ErasureTombstone.State.RETURNED;
     }
 
     /** Whether the packed identifier here has a floor that covers this time and all earlier ones. */
     public boolean coversAllUpTo(byte[] packed, int offset, long ts) {
-        Floor floor = ts > highestFloor ? null : floorOf(packed, offset);
+        ErasureTombstone floor = ts > highestFloor ? null : floorOf(packed, offset);
         return floor != null && ts <= floor.times().allUpTo();
     }
 
     /** The floors of the identifiers with this key. */
-    public List<Floor> floorsAt(long key) {
-        List<Floor> floors = new ArrayList<>(0);
+    public List<ErasureTombstone> floorsAt(long key) {
+        List<ErasureTombstone> floors = new ArrayList<>(0);
         table.pairsAt(key, (_, name, value) -> {
             if (name.length == Long.BYTES) {
-                floors.add(Floor.read(new Fingerprint(key, new ByteReader(name).i64()), new ByteReader(value)));
+                floors.add(
+                        ErasureTombstone.read(new Fingerprint(key, new ByteReader(name).i64()), new ByteReader(value)));
             }
         });
         return floors;
     }
 
     /** Visits the floors that have changed after a position, as {@link Slice#walk} visits keys. */
-    public long walkChanged(long after, long fromKey, int aboutCount, Consumer<Floor> visitor) {
+    public long walkChanged(long after, long fromKey, int aboutCount, Consumer<ErasureTombstone> visitor) {
         LongConsumer visit = key -> floorsAt(key).stream()
                 .filter(floor -> floor.changedAt() > after)
                 .forEach(visitor);
@@ -171,15 +172,17 @@ public final class Erasures {
     /** For an identifier that is no member, or is about to be removed. A suppression stays. */
     public void erase(Identifier identifier, Times times, boolean suppresses) {
         Fingerprint fingerprint = Fingerprint.of(table.keys(), identifier);
-        Floor old = floorOf(fingerprint);
-        boolean wasSuppressed = old != null && old.state() == Floor.State.SUPPRESSED;
-        Floor.State state = suppresses || wasSuppressed ? Floor.State.SUPPRESSED : Floor.State.ERASED;
+        ErasureTombstone old = floorOf(fingerprint);
+        boolean wasSuppressed = old != null && old.state() == ErasureTombstone.State.SUPPRESSED;
+        ErasureTombstone.State state =
+                suppresses || wasSuppressed ? ErasureTombstone.State.SUPPRESSED : ErasureTombstone.State.ERASED;
         suppressed += suppresses && !wasSuppressed ? 1 : 0;
         latest = counters.position;
         first = isEmpty() ? latest : first;
         put(
                 old == null
-                        ? new Floor(fingerprint, latest, List.of(new Floor.Period(latest, times, state)))
+                        ? new ErasureTombstone(
+                                        fingerprint, latest, List.of(new ErasureTombstone.Period(latest, times, state)))
                                 .ignoring(latest, takeIgnored(fingerprint))
                         : old.after(latest, times, state).allErased());
         unlistBlock(identifier);
@@ -189,7 +192,7 @@ public final class Erasures {
     public void noteIgnored(Identifier identifier, IgnoredSpans.Span span) {
         var times = new IgnoredSpans(List.of(span));
         Fingerprint fingerprint = Fingerprint.of(table.keys(), identifier);
-        Floor floor = floorOf(fingerprint);
+        ErasureTombstone floor = floorOf(fingerprint);
         if (floor == null) {
             ByteWriter all = takeIgnored(fingerprint).and(times).writeTo(new ByteWriter());
             table.putPair(fingerprint.key(), nameOfIgnored(fingerprint), all.toBytes());
@@ -199,9 +202,10 @@ public final class Erasures {
     }
 
     /** For a link that a suppression has refused, so that it stays refused afterwards. */
-    public void raise(Floor floor, Times times, Edition edition) {
+    public void raise(ErasureTombstone floor, Times times, Edition edition) {
         boolean isFifth = edition.isAtLeast(Edition.FIFTH);
-        Floor raised = floor.after(counters.position, isFifth ? times : Times.upTo(times.last()), floor.state());
+        ErasureTombstone raised =
+                floor.after(counters.position, isFifth ? times : Times.upTo(times.last()), floor.state());
         put(isFifth ? raised : raised.allErased());
     }
 
@@ -217,22 +221,22 @@ public final class Erasures {
 
     /** Returns false if a newer suppression stays. One without a time, as a restore sends it, lifts any. */
     public boolean unsuppress(Identifier identifier, long ts, Policy policy) {
-        Floor floor = floorOf(identifier.packed(), 0);
-        if (floor != null && floor.state() == Floor.State.SUPPRESSED) {
+        ErasureTombstone floor = floorOf(identifier.packed(), 0);
+        if (floor != null && floor.state() == ErasureTombstone.State.SUPPRESSED) {
             if (ts != 0 && ts < floor.liftableFrom(policy)) {
                 return false;
             }
             suppressed--;
-            put(floor.after(counters.position, Times.NONE, Floor.State.ERASED));
+            put(floor.after(counters.position, Times.NONE, ErasureTombstone.State.ERASED));
         }
         return true;
     }
 
     /** For each identifier that becomes a member. */
     public void noteCreated(byte[] packed, int offset) {
-        Floor floor = floorOf(packed, offset);
+        ErasureTombstone floor = floorOf(packed, offset);
         if (floor != null) {
-            put(floor.after(counters.position, Times.NONE, Floor.State.RETURNED));
+            put(floor.after(counters.position, Times.NONE, ErasureTombstone.State.RETURNED));
             highestReturnedFloor = Math.max(highestReturnedFloor, floor.ts());
             listBlock(Identifier.at(packed, offset));
         }
@@ -280,7 +284,7 @@ public final class Erasures {
         int leftOut = 0;
         for (int i = 0; event.ts() <= highestFloor && i < event.identifierCount(); i++) {
             int offset = event.identifierOffset(i);
-            Floor floor = floorOf(event.array(), offset);
+            ErasureTombstone floor = floorOf(event.array(), offset);
             if (floor != null && floor.times().include(event.ts())) {
                 leftOut |= PackedIdentifier.countsAs(event.array(), offset).isPerson()
                         ? (1 << event.identifierCount()) - 1
@@ -321,7 +325,7 @@ public final class Erasures {
         recentAfter = counters.barsChangedAt;
     }
 
-    private void put(Floor floor) {
+    private void put(ErasureTombstone floor) {
         highestFloor = Math.max(highestFloor, floor.ts());
         counters.noteBar(floor.ts(), floor.changedAt());
         if (recentKeys.size() == RECENT_MAX) {

@@ -406,7 +406,7 @@ class LinkScreenTest {
 
     @Test
     void aStoredHashOfZerosCanBeNamedAsItIsShown() {
-        Normaliser hashing = Normaliser.of(new Spelling(null, true));
+        Normaliser hashing = Normaliser.of(new Normalisation(null, true));
         Identifier stored = hashing.parse("email_sha256:" + Base64.getEncoder().encodeToString(new byte[32]));
 
         assertThat(hashing.parse(stored.toString())).isEqualTo(stored);
@@ -419,8 +419,8 @@ class LinkScreenTest {
 
     /** No verdict may depend on how a tenant packs its emails. */
     private static Flaw linkFlaw(String text, String region) {
-        Normaliser plain = Normaliser.of(new Spelling(region, false));
-        Normaliser hashing = Normaliser.of(new Spelling(region, true));
+        Normaliser plain = Normaliser.of(new Normalisation(region, false));
+        Normaliser hashing = Normaliser.of(new Normalisation(region, true));
         plain.parse(text);
         hashing.parse(text);
         assertThat(hashing.linkFlaw()).as(text).isEqualTo(plain.linkFlaw());

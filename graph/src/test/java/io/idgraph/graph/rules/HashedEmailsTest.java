@@ -8,8 +8,8 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Changes;
@@ -33,8 +33,8 @@ class HashedEmailsTest {
                 "tfyF5VdV-eDQMKEKtEKbaylEhV-aDWAHf-gyvsvEHXI"
             })
     void everySpellingOfTheDigestIsTheSameEmailButOnlyUnderThePolicy(String digest) {
-        Identifier unified = Normaliser.of(new Spelling(null, true)).parse("email_sha256:" + digest);
-        Identifier apart = Normaliser.of(new Spelling(null, false)).parse("email_sha256:" + digest);
+        Identifier unified = Normaliser.of(new Normalisation(null, true)).parse("email_sha256:" + digest);
+        Identifier apart = Normaliser.of(new Normalisation(null, false)).parse("email_sha256:" + digest);
 
         assertThat(unified)
                 .hasToString(HASH)

@@ -12,9 +12,9 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
-import io.idgraph.graph.state.Bars;
-import io.idgraph.graph.state.Floor;
+import io.idgraph.graph.state.ErasureTombstone;
 import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.state.Tombstones;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -49,9 +49,9 @@ class LateEventsAfterErasureTest {
         LongStream.range(0, links).forEach(i -> tenant.apply(untimed(fast + i * i, ADA)));
         tenant = tenant.restoredCopy();
         tenant.apply(event(Op.ERASE, "e", NOW, ADA), untimed(absurd, ADA));
-        Floor floor = tenant.home.erasures().floorOf(identifier(ADA).packed(), 0);
-        Bars bars = Bars.read(new ByteWriter()
-                .add(new Bars(Horizons.NONE, List.of(floor))::writeTo)
+        ErasureTombstone floor = tenant.home.erasures().floorOf(identifier(ADA).packed(), 0);
+        Tombstones bars = Tombstones.read(new ByteWriter()
+                .add(new Tombstones(Horizons.NONE, List.of(floor))::writeTo)
                 .reader());
 
         back.apply(bars.entriesFor(back.home.erasures(), 0, 0));
@@ -92,9 +92,9 @@ class LateEventsAfterErasureTest {
         LocalTenant back = tenant.restoredCopy();
         tenant.home.changePolicy(PolicyChange.upgrade(NOW - 8));
         tenant.apply(new Event(Op.ERASE, "e", NOW, List.of(identifier(ADA)), Flags.SUPPRESS), link(NOW + 5, ADA));
-        Floor floor = tenant.home.erasures().floorOf(identifier(ADA).packed(), 0);
-        Bars bars = Bars.read(new ByteReader(new ByteWriter()
-                .add(new Bars(Horizons.NONE, List.of(floor))::writeTo)
+        ErasureTombstone floor = tenant.home.erasures().floorOf(identifier(ADA).packed(), 0);
+        Tombstones bars = Tombstones.read(new ByteReader(new ByteWriter()
+                .add(new Tombstones(Horizons.NONE, List.of(floor))::writeTo)
                 .toBytes()));
 
         back.apply(bars.entriesFor(back.home.erasures(), 1, back.home.position()));
@@ -122,7 +122,7 @@ class LateEventsAfterErasureTest {
         LocalTenant back = tenant.restoredCopy();
         tenant.apply(event(Op.UNSUPPRESS, "u", NOW + 110, ADA), suppression(NOW + 50));
 
-        var bars = new Bars(
+        var bars = new Tombstones(
                 Horizons.NONE,
                 List.of(tenant.home.erasures().floorOf(identifier(ADA).packed(), 0)));
         back.apply(bars.entriesFor(back.home.erasures(), 1, 1));

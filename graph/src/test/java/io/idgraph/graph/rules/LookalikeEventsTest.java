@@ -14,8 +14,8 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Table;
-import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.state.Tombstones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -196,7 +196,7 @@ class LookalikeEventsTest {
             var floor = tenant.home
                     .erasures()
                     .floorOf(LocalTenant.identifier(PAIR[0]).packed(), 0);
-            back.apply(new Bars(Horizons.NONE, List.of(floor)).entriesFor(back.home.erasures(), 0, 0));
+            back.apply(new Tombstones(Horizons.NONE, List.of(floor)).entriesFor(back.home.erasures(), 0, 0));
 
             for (Event again : sent) {
                 assertThat(List.of(tenant.status(again), back.status(again)))

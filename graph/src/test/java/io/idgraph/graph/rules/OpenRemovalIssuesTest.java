@@ -13,8 +13,8 @@ import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.slice.Table;
-import io.idgraph.graph.state.Bars;
 import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.state.Tombstones;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -119,7 +119,7 @@ class OpenRemovalIssuesTest {
     void aLinkFromAVeryFastClockRevivesNobodyAfterTheTenantHasGoneBack() {
         LocalTenant back = tenant.restoredCopy();
         tenant.apply(untimed(NOW + 60 * DAY, ADA, BROWSER), event(Op.ERASE, "e", NOW, ADA));
-        var bars = new Bars(
+        var bars = new Tombstones(
                 Horizons.NONE,
                 List.of(tenant.home.erasures().floorOf(identifier(ADA).packed(), 0)));
         back.apply(bars.entriesFor(back.home.erasures(), 0, 0));

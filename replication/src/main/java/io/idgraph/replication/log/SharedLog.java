@@ -1,8 +1,8 @@
 package io.idgraph.replication.log;
 
 import io.idgraph.platform.Appender;
-import io.idgraph.platform.Beat;
 import io.idgraph.platform.Disk;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.ReplicationSettings;
@@ -39,7 +39,7 @@ public final class SharedLog {
 
     private final Loop loop;
     private final Disk disk;
-    private final Beat beat;
+    private final GroupCommit beat;
     private final ReplicationSettings settings;
     private final Consumer<ByteWriter> writeAllStates;
     private final SyncNote note;
@@ -196,7 +196,7 @@ public final class SharedLog {
         if (waitMillis > beat.periodMillis()) {
             loop.schedule(waitMillis, this::flush);
         } else {
-            beat.at(Beat.Step.SYNC, this::flush);
+            beat.at(GroupCommit.Step.SYNC, this::flush);
         }
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Entry(int term, Kind kind, byte[] payload, int checksum) {
     private static final Kind[] KINDS = Kind.values();
 
-    /** Only proposals reach the state machine, and the mark or {@link Doubt} of a new term. */
+    /** Only proposals reach the state machine, and the mark or {@link RecoveryMarker} of a new term. */
     public enum Kind {
         PROPOSAL,
         NEW_TERM,
@@ -37,7 +37,7 @@ public record Entry(int term, Kind kind, byte[] payload, int checksum) {
     }
 
     /** Releases before 0.4.0 left the payload empty, and state machines hear nothing of those terms. */
-    public static Entry ofNewTerm(int term, @Nullable Doubt doubt) {
+    public static Entry ofNewTerm(int term, @Nullable RecoveryMarker doubt) {
         return new Entry(term, Kind.NEW_TERM, doubt == null ? new byte[1] : doubt.toBytes());
     }
 
@@ -98,7 +98,7 @@ public record Entry(int term, Kind kind, byte[] payload, int checksum) {
         if (entry.kind == Kind.MEMBERS && entry.members().voters().isEmpty()) {
             throw new MalformedException("a group needs a voter");
         }
-        if (entry.kind == Kind.NEW_TERM && entry.payload.length > 1 && entry.payload.length != Doubt.BYTES) {
+        if (entry.kind == Kind.NEW_TERM && entry.payload.length > 1 && entry.payload.length != RecoveryMarker.BYTES) {
             throw new MalformedException("a new term carries a doubt, a mark or nothing");
         }
         if (entry.kind == Kind.CONFIRMATION && entry.payload.length != Long.BYTES) {

@@ -2,8 +2,8 @@ package io.idgraph.replication.raft;
 
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.RecoveryMarker;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -22,9 +22,9 @@ import java.util.function.Supplier;
  */
 final class LibraryStore implements RaftStore, StateMachine {
     private final GroupStore store;
-    private final Supplier<Doubt> doubts;
+    private final Supplier<RecoveryMarker> doubts;
 
-    LibraryStore(GroupStore store, Supplier<Doubt> doubts) {
+    LibraryStore(GroupStore store, Supplier<RecoveryMarker> doubts) {
         this.store = store;
         this.doubts = doubts;
     }
@@ -42,7 +42,7 @@ final class LibraryStore implements RaftStore, StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        boolean isInDoubt = store.term() - store.log().last().term() >= Doubt.SKIPPED_TERMS;
+        boolean isInDoubt = store.term() - store.log().last().term() >= RecoveryMarker.SKIPPED_TERMS;
         return new StoredEntry(
                 store.log().lastIndex() + 1, Entry.ofNewTerm(store.term(), isInDoubt ? doubts.get() : null));
     }

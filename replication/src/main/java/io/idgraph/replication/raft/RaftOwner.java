@@ -1,8 +1,8 @@
 package io.idgraph.replication.raft;
 
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.RecoveryMarker;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,7 +16,7 @@ public interface RaftOwner {
     /** Whether it could pass its log on if it won, however much of that it has yet to apply. */
     boolean isFitToRelay();
 
-    Doubt newDoubt();
+    RecoveryMarker newDoubt();
 
     /** Whether the disk has room for the leader's proposals. */
     boolean takesProposals();

@@ -3,13 +3,13 @@ package io.idgraph.replication.recovery;
 import io.idgraph.replication.Hint;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Call;
 import io.idgraph.replication.model.Message.Pledge;
 import io.idgraph.replication.model.Message.PledgeRequest;
 import io.idgraph.replication.model.Message.Pulled;
+import io.idgraph.replication.model.RecoveryMarker;
 import io.idgraph.replication.model.ReplicaState;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
@@ -270,7 +270,7 @@ public final class Readmission {
                 && !rollCall.isReleased()
                 && rollCall.roster(state()).isInDoubt();
         if (target != null && (!isInDoubt || hasWaitedForNewerNodes())) {
-            termAfterCopy = isInDoubt ? target.term() + Doubt.SKIPPED_TERMS : 0;
+            termAfterCopy = isInDoubt ? target.term() + RecoveryMarker.SKIPPED_TERMS : 0;
             copy = new LogCopy(context, store, owner, target, () -> sourceOf(target));
             copy.pull();
             fetchIfStranded();

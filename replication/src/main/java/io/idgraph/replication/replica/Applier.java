@@ -7,10 +7,10 @@ import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.CommitPoint;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.RecoveryMarker;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.recovery.AppliedState;
 import java.io.IOException;
@@ -290,7 +290,7 @@ final class Applier implements AppliedState {
             } else if (entry.kind() == Entry.Kind.NEW_TERM && entry.payload().length == 1) {
                 target.resumeUnderNewLeader();
             } else if (stored.isDoubt()) {
-                Doubt doubt = Doubt.read(entry.payload());
+                RecoveryMarker doubt = RecoveryMarker.read(entry.payload());
                 target.resumeAfterDoubt(doubt.seconds(), doubt.random());
             }
         }

@@ -22,11 +22,11 @@ final class Laggards {
     private final NodeContext context;
     private final GroupStore store;
     private final RaftCore raft;
-    private final ProbeRounds rounds;
+    private final ReadIndex rounds;
     private final LogLeases leases;
     private final Pacer pacer;
 
-    Laggards(NodeContext context, GroupStore store, RaftCore raft, ProbeRounds rounds, LogLeases leases, Pacer pacer) {
+    Laggards(NodeContext context, GroupStore store, RaftCore raft, ReadIndex rounds, LogLeases leases, Pacer pacer) {
         this.context = context;
         this.store = store;
         this.raft = raft;

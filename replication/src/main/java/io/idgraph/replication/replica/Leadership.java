@@ -41,7 +41,7 @@ final class Leadership {
     private final RaftCore raft;
     private final Applier applier;
     private final int term;
-    private final ProbeRounds rounds;
+    private final ReadIndex rounds;
     private final Proposals proposals = new Proposals();
     private final Checkpoints checkpoints;
     private final Pacer pacer;
@@ -76,7 +76,7 @@ final class Leadership {
         this.raft = raft;
         this.term = store.term();
         this.applier = applier;
-        this.rounds = new ProbeRounds(context, store, applier, freshness);
+        this.rounds = new ReadIndex(context, store, applier, freshness);
         this.checkpoints = checkpoints;
         this.pacer = new Pacer(store.id(), LogMarks.of(store.log(), context.now()));
         this.laggards = new Laggards(context, store, raft, rounds, checkpoints.leases(), pacer);
@@ -87,7 +87,7 @@ final class Leadership {
         return term;
     }
 
-    ProbeRounds rounds() {
+    ReadIndex rounds() {
         return rounds;
     }
 

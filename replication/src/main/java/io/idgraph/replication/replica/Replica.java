@@ -7,11 +7,11 @@ import io.idgraph.replication.checkpoint.CheckpointOwner;
 import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.RecoveryMarker;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
@@ -248,8 +248,9 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     @Override
-    public Doubt newDoubt() {
-        return new Doubt(context.secondsOfLoss(), context.loop().random().nextLong());
+    public RecoveryMarker newDoubt() {
+        return new RecoveryMarker(
+                context.secondsOfLoss(), context.loop().random().nextLong());
     }
 
     @Override

@@ -56,7 +56,10 @@ public final class Api implements Application {
         health = backend.health();
         authenticator = new Authenticator(backend.adminKeys(), backend.administration());
         Tenants tenants = new Tenants(
-                backend.service(), backend.administration(), new ReadFloors.Room(), new QuotaGate(backend.metering()));
+                backend.service(),
+                backend.administration(),
+                new MonotonicReads.Room(),
+                new QuotaGate(backend.metering()));
         meant = tenants.meant();
         var intake = new EventIntake(
                 backend.service(),
@@ -66,7 +69,7 @@ public final class Api implements Application {
                 () -> backend.administration().level());
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
-                        new MixedEventCalls(tenants, intake).routes(),
+                        new MultiTenantEventCalls(tenants, intake).routes(),
                         new LookupCalls(tenants, new LongParses()).routes(),
                         new ProfileCalls(tenants).routes(),
                         new SubjectCalls(tenants).routes(),

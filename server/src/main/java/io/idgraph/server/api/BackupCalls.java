@@ -2,11 +2,11 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
-import io.idgraph.cluster.archive.ArchivePaths;
-import io.idgraph.cluster.archive.SavedSnapshot;
+import io.idgraph.cluster.api.SavedSnapshot;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;

@@ -58,7 +58,7 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
         boolean effective = call.flag("effective");
         JsonBody.require(!effective || after.digest().isEmpty(), "the effective log takes after, and no cursor");
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
-        ReadFloors floors = tenants.floors().of(call);
+        MonotonicReads floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
                         (service, tenant) -> (effective
@@ -84,7 +84,7 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
         var after = FeedCursor.of(call, Feed.CHANGES);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
         long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), WAIT_SECONDS_MAX);
-        ReadFloors floors = tenants.floors().of(call);
+        MonotonicReads floors = tenants.floors().of(call);
         return ReadShares.ifRoom(
                 call.request(),
                 poll(call, after, limit, after.position(), waitMillis)
@@ -96,12 +96,15 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
     }
 
     private CompletableFuture<Response> changesOfMany(Call call) {
-        ReadFloors floors = tenants.floors().of(call);
+        MonotonicReads floors = tenants.floors().of(call);
         RequestBody body = call.request().body();
         byte[] bytes = Arrays.copyOf(body.array(), body.length()); // The request may end while they are parsed.
         return ReadShares.ifRoom(
                 call.request(),
-                shares.step(call, () -> call.aside(() -> new MixedChanges(tenants, call, FollowRequest.parse(bytes))))
+                shares.step(
+                                call,
+                                () -> call.aside(
+                                        () -> new MultiTenantChanges(tenants, call, FollowRequest.parse(bytes))))
                         .thenCompose(changes -> changes.gather()
                                 .thenCompose(_ -> authenticator.ifKeyStands(
                                         call, () -> completedFuture(changes.answer(floors))))));
@@ -151,7 +154,7 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
 
     private CompletableFuture<Response> export(Call call) {
         boolean withEndLine = call.flag("end");
-        ReadFloors floors = tenants.floors().of(call);
+        MonotonicReads floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
                         (service, tenant) ->

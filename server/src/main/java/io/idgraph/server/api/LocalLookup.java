@@ -18,8 +18,8 @@ import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.LookupRequest;
 import io.idgraph.server.intake.MalformedJsonException;
-import io.idgraph.server.intake.MixedLookupRequest;
-import io.idgraph.server.intake.MixedLookupRequest.Lookup;
+import io.idgraph.server.intake.MultiTenantLookupRequest;
+import io.idgraph.server.intake.MultiTenantLookupRequest.Lookup;
 import io.idgraph.server.intake.RequestTooLargeException;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -135,7 +135,7 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
         try {
             var _ = call.timeoutMillis();
             if (call.parameters().isEmpty()) {
-                return ofTenants(MixedLookupRequest.parse(body, length));
+                return ofTenants(MultiTenantLookupRequest.parse(body, length));
             }
             Known tenant = bench.known(call.tenant());
             if (tenant == null) {
@@ -204,7 +204,7 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
         return bench.rows.ofTenant(bench.batch.asOf(), bench.answer);
     }
 
-    private @Nullable Response ofTenants(MixedLookupRequest asked) {
+    private @Nullable Response ofTenants(MultiTenantLookupRequest asked) {
         List<Lookup> lookups = asked.lookups();
         if (asked.members() || lookups.size() > LOOKUPS_MAX) {
             return null;
@@ -244,7 +244,7 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
                 || (tenant.allowance != null && !tenant.allowance.has(bench.batch.count()))) {
             return false;
         }
-        ReadFloors floors = bench.tenants.floors().of(call);
+        MonotonicReads floors = bench.tenants.floors().of(call);
         long floor = floors.floorOf(tenant.entry);
         LocalOutcome outcome = tenant.reader.lookUp(bench.batch, Math.max(atLeast, floor));
         bench.metrics.triedLocally(outcome);

@@ -9,7 +9,7 @@ import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.LookupRequest;
-import io.idgraph.server.intake.MixedLookupRequest;
+import io.idgraph.server.intake.MultiTenantLookupRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,7 +62,8 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
 
     private CompletableFuture<Response> resolveMixed(Call call) {
         RequestBody body = call.request().body();
-        return new MixedLookups(tenants, longParses, call, MixedLookupRequest.parse(body.array(), body.length()))
+        return new MultiTenantLookups(
+                        tenants, longParses, call, MultiTenantLookupRequest.parse(body.array(), body.length()))
                 .answer();
     }
 

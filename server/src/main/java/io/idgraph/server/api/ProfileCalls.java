@@ -123,7 +123,7 @@ record ProfileCalls(Tenants tenants) {
 
     private <R> CompletableFuture<R> read(Call call, Query<R> query, ToLongFunction<R> asOf) {
         long atLeast = call.atLeast();
-        ReadFloors floors = tenants.floors().of(call);
+        MonotonicReads floors = tenants.floors().of(call);
         return tenants.onLoop(
                 call,
                 (service, tenant) -> floors.read(tenant, atLeast, least -> service.read(tenant, query, least), asOf));

@@ -13,7 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /**
- * Keeps each tenant's reads within its share. They take {@link Turns}, with lookups apart from all the rest, so that a
+ * Keeps each tenant's reads within its share. They take {@link AdmissionQueue}, with lookups apart from all the rest, so that a
  * tenant's own mirror never delays them. A read that the answering node puts off is tried again for a while, and a
  * large answer is sent only if the tenant has room for it.
  */
@@ -27,8 +27,8 @@ final class ReadShares {
     private static final long PAUSE_MILLIS_MIN = 10;
     private static final long PAUSE_MILLIS_MAX = 300;
 
-    private final Turns lookups = turns(LOOKUPS_MAX);
-    private final Turns otherReads = turns(OTHER_READS_MAX);
+    private final AdmissionQueue lookups = turns(LOOKUPS_MAX);
+    private final AdmissionQueue otherReads = turns(OTHER_READS_MAX);
 
     CompletableFuture<Response> lookup(Call call, Supplier<CompletableFuture<Response>> read) {
         int weight = 1 + call.request().body().length() / BODY_BYTES_PER_LOOKUP;
@@ -65,12 +65,12 @@ final class ReadShares {
     }
 
     private static <T> CompletableFuture<T> inTurn(
-            Turns turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
+            AdmissionQueue turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
         return persistently(call, () -> once(turns, weight, call, read));
     }
 
     private static <T> CompletableFuture<T> once(
-            Turns turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
+            AdmissionQueue turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
         if (!turns.isFree(call.account())) {
             return awaitTurn(turns, weight, call)
                     .thenCompose(turn -> Futures.attempt(read).whenComplete((_, _) -> turns.end(turn)));
@@ -79,14 +79,14 @@ final class ReadShares {
         if (result.isDone()) {
             return result;
         }
-        Turns.Turn turn = turns.begin(call.account(), weight);
+        AdmissionQueue.Turn turn = turns.begin(call.account(), weight);
         return result.whenComplete((_, _) -> turns.end(turn));
     }
 
-    private static CompletableFuture<Turns.Turn> awaitTurn(Turns turns, int weight, Call call) {
+    private static CompletableFuture<AdmissionQueue.Turn> awaitTurn(AdmissionQueue turns, int weight, Call call) {
         long limitMillis = limitMillis(call);
-        CompletableFuture<Turns.Turn> granted = turns.await(call.account(), weight, FairQueue.WAIT_MILLIS_MAX);
-        CompletableFuture<Turns.Turn> own = call.request().onOwnThread(granted);
+        CompletableFuture<AdmissionQueue.Turn> granted = turns.await(call.account(), weight, FairQueue.WAIT_MILLIS_MAX);
+        CompletableFuture<AdmissionQueue.Turn> own = call.request().onOwnThread(granted);
         return limitMillis == Long.MAX_VALUE
                 ? own
                 : call.request().within(limitMillis, own).whenComplete((_, late) -> {
@@ -122,7 +122,7 @@ final class ReadShares {
         return cause instanceof ServiceException error && error.failure() == Failure.OVERLOADED;
     }
 
-    private static Turns turns(int weightMax) {
-        return new Turns((_, own, _, _) -> own < weightMax, COUNTS_FOR_MILLIS);
+    private static AdmissionQueue turns(int weightMax) {
+        return new AdmissionQueue((_, own, _, _) -> own < weightMax, COUNTS_FOR_MILLIS);
     }
 }

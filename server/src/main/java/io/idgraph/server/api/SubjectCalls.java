@@ -31,7 +31,7 @@ record SubjectCalls(Tenants tenants) {
     private CompletableFuture<Response> subject(Call call, Tenant spelling) {
         Identifier asked = spelling.identifier(call, "identifier");
         long atLeast = call.atLeast();
-        ReadFloors floors = tenants.floors().of(call);
+        MonotonicReads floors = tenants.floors().of(call);
         return tenants.onLoop(call, (service, tenant) -> {
                     LongFunction<CompletableFuture<Subject>> read = from -> floors.read(
                             tenant, from, least -> service.read(tenant, Query.subject(asked), least), Subject::asOf);

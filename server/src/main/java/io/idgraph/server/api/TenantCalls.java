@@ -121,7 +121,7 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
     }
 
     private CompletableFuture<Response> describe(Call call) {
-        ReadFloors floors = tenants.floors().of(call);
+        MonotonicReads floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
                         (service, found) -> withLatestQuota(call, found)

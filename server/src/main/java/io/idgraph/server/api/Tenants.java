@@ -4,8 +4,8 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.server.http.Response;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,15 +16,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a call's tenant. Once the node knows a tenant, this needs no trip to the loop. */
-record Tenants(IdentityService service, Administration administration, ReadFloors.Room floors, QuotaGate quotas) {
+record Tenants(IdentityService service, Administration administration, MonotonicReads.Room floors, QuotaGate quotas) {
 
-    /** A tenant, with the code of its {@link Spelling}. */
+    /** A tenant, with the code of its {@link Normalisation}. */
     record Tenant(TenantEntry entry, String spellingCode) {
         /** By spelling. A new one for each lookup would be nearly half of all that the lookup allocates. */
         private static final ThreadLocal<Map<String, Normaliser>> NORMALISERS = ThreadLocal.withInitial(HashMap::new);
 
-        Spelling spelling() {
-            return Spelling.of(spellingCode);
+        Normalisation spelling() {
+            return Normalisation.of(spellingCode);
         }
 
         Identifier identifier(Call call, String parameter) {

@@ -12,15 +12,15 @@ final class WriteTicket implements WriteProgress {
     /** A refusal is quick, so its room would be used again at once for more of the same. It is kept, and this many times over if the whole request was refused. */
     private static final int WEIGHT_OF_REFUSED = 4;
 
-    private final Turns turns;
-    private final Turns.Turn turn;
+    private final AdmissionQueue turns;
+    private final AdmissionQueue.Turn turn;
     private final WriteWindow window;
     private long bytesLeft;
     private int eventsLeft = 1;
     private boolean hasSent;
     private volatile boolean outlivesAnswer;
 
-    WriteTicket(Turns turns, Turns.Turn turn, WriteWindow window, long bytes) {
+    WriteTicket(AdmissionQueue turns, AdmissionQueue.Turn turn, WriteWindow window, long bytes) {
         this.turns = turns;
         this.turn = turn;
         this.window = window;

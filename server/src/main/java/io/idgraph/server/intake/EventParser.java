@@ -2,7 +2,7 @@ package io.idgraph.server.intake;
 
 import io.idgraph.control.api.Levels;
 import io.idgraph.graph.event.Origin;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ public final class EventParser {
     public record Addressees(TenantTable table, @Nullable String onlyTenant, Predicate<String> isName) {}
 
     /** For a new tenant with no name, so that an event which names one is refused. */
-    public EventParser(byte[] body, int length, Spelling spelling, long nowMillis) {
+    public EventParser(byte[] body, int length, Normalisation spelling, long nowMillis) {
         this(body, length, new Recipient("", spelling), nowMillis);
     }
 
@@ -71,7 +71,7 @@ public final class EventParser {
     }
 
     /** Reads a JSON array or JSON Lines of events that each name their tenant, whose spelling then counts. */
-    public MixedSubmission mixedEvents(Addressees to, boolean isSegment, boolean linksOnly) {
+    public MultiTenantSubmission mixedEvents(Addressees to, boolean isSegment, boolean linksOnly) {
         EventFormat format = isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly);
         return arrayOrLines(() -> new TenantSorter(to, format, builder(), length, origin))
                 .build();

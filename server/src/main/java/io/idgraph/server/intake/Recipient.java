@@ -2,12 +2,12 @@ package io.idgraph.server.intake;
 
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.graph.event.Event;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 
 /** What the parser needs to know of the tenant that events are for. */
-public record Recipient(String name, Spelling spelling, Upgrades upgrades) {
+public record Recipient(String name, Normalisation spelling, Upgrades upgrades) {
     /** For a tenant that this release made. */
-    public Recipient(String name, Spelling spelling) {
+    public Recipient(String name, Normalisation spelling) {
         this(name, spelling, Upgrades.NONE);
     }
 

@@ -1,6 +1,6 @@
 package io.idgraph.server.intake;
 
-import static io.idgraph.server.intake.MixedSubmission.NO_PART;
+import static io.idgraph.server.intake.MultiTenantSubmission.NO_PART;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.event.Origin;
@@ -120,9 +120,9 @@ final class TenantSorter implements EventSorter, EventFormat {
         pileOfEvent.add(0);
     }
 
-    MixedSubmission build() {
+    MultiTenantSubmission build() {
         SortedParts sorted = parts.sort(events.packed());
-        return new MixedSubmission(
+        return new MultiTenantSubmission(
                 events.build(),
                 partOfParsed,
                 sorted,
@@ -200,8 +200,8 @@ final class TenantSorter implements EventSorter, EventFormat {
             elements.raw(json.text(), json.textStart(), json.textLength());
         }
 
-        MixedSubmission.Unparsed build() {
-            return new MixedSubmission.Unparsed(name, elements.u8(']').toBytes(), count);
+        MultiTenantSubmission.Unparsed build() {
+            return new MultiTenantSubmission.Unparsed(name, elements.u8(']').toBytes(), count);
         }
     }
 }

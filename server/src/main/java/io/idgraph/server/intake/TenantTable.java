@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -117,7 +117,7 @@ public final class TenantTable {
         entries = ObjectArrays.grow(entries, size);
         recipients = ObjectArrays.grow(recipients, size);
         entries[row] = known.entry;
-        recipients[row] = new Recipient(name, Spelling.of(known.spellingCode), known.upgrades);
+        recipients[row] = new Recipient(name, Normalisation.of(known.spellingCode), known.upgrades);
         int at = row * ROW_INTS;
         rows[at + NAME_START] = names.size();
         rows[at + NAME_LENGTH] = name.length();

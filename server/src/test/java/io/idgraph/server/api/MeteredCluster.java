@@ -2,8 +2,6 @@ package io.idgraph.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.Node;
-import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.shard.Siblings;
@@ -12,6 +10,8 @@ import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.node.Node;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
@@ -84,15 +84,18 @@ final class MeteredCluster {
         });
     }
 
-    /** Takes a request as {@link WriteShedder} and {@link MixedRequest} do. */
+    /** Takes a request as {@link WriteShedder} and {@link MultiTenantRequest} do. */
     final class Gateway {
         final Machine machine;
         final Node node;
         final Loop loop;
         final RefusalPace refusals = new RefusalPace(world.nanos());
         final WriteWindow window = new WriteWindow(world.millis());
-        final Turns turns = new Turns(
-                window, WriteWindow.STALLED_MILLIS, world::millis, task -> world.schedule(Turns.CHECK_MILLIS, task));
+        final AdmissionQueue turns = new AdmissionQueue(
+                window,
+                WriteWindow.STALLED_MILLIS,
+                world::millis,
+                task -> world.schedule(AdmissionQueue.CHECK_MILLIS, task));
 
         Gateway(Machine machine, Map<String, String> seeds) throws IOException {
             this.machine = machine;

@@ -15,8 +15,8 @@ import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Change;
@@ -159,10 +159,10 @@ class ReadPositionsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void aLookupIsMadeAgainIfAnEmptyTenantsSpellingHasChangedMeanwhile(int lookup) throws IOException {
-        var apart = new Spelling(null, false);
+        var apart = new Normalisation(null, false);
         byte[] stored = Normaliser.of(apart).parse("email:a@b.c").packed();
         node.returns.remove("fixedSpelling");
-        node.returns.put("spelling", completedFuture(new Spelling(null, true).code()));
+        node.returns.put("spelling", completedFuture(new Normalisation(null, true).code()));
         node.answer("resolve", arguments -> {
             node.returns.put("spelling", completedFuture(apart.code()));
             Identifier asked = (Identifier) ((List<?>) arguments[1]).getFirst();

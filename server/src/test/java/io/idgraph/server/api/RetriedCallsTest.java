@@ -15,7 +15,7 @@ import io.idgraph.client.MultiTenantWriter;
 import io.idgraph.client.Quota;
 import io.idgraph.client.Result;
 import io.idgraph.client.Tenant;
-import io.idgraph.cluster.NodeSettings;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;

@@ -26,8 +26,8 @@ class WriteWindowTest {
     private final Map<Long, List<Runnable>> timers = new HashMap<>();
     private long now;
     private final WriteWindow window = new WriteWindow(0);
-    private final Turns turns =
-            new Turns(window, WriteWindow.STALLED_MILLIS, () -> now, task -> after(Turns.CHECK_MILLIS, task));
+    private final AdmissionQueue turns = new AdmissionQueue(
+            window, WriteWindow.STALLED_MILLIS, () -> now, task -> after(AdmissionQueue.CHECK_MILLIS, task));
     private final long[] delayMillis = {50, 50, 50, 80, 80, 80};
     private final Random random = new Random(1);
     private int refusingShards;

@@ -13,7 +13,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -125,7 +125,7 @@ class EventParserTest {
     void leavesBrokenTextOutOfALinkInsteadOfRepairingIt() {
         byte[] body = "[{\"ts\":1,\"identifiers\":[\"x:\u00e9\",\"x:\\ud800\",\"x:\u00c1\u0081\",\"x:ok\"]}]"
                 .getBytes(ISO_8859_1);
-        Submission parsed = new EventParser(body, body.length, new Spelling(null, false), NOW).nativeEvents(false);
+        Submission parsed = new EventParser(body, body.length, new Normalisation(null, false), NOW).nativeEvents(false);
         assertThat(parsed.batch().events().getFirst().identifiers()).isEqualTo(identifiers("x:ok"));
         assertThat(parsed.remarks().getFirst().ignored())
                 .isNotEmpty()
@@ -179,7 +179,8 @@ class EventParserTest {
             assertThatThrownBy(() -> parse(body)).isInstanceOf(MalformedJsonException.class);
         }
         byte[] wide = LINK.getBytes(UTF_16);
-        assertThatThrownBy(() -> new EventParser(wide, wide.length, new Spelling(null, false), NOW).nativeEvents(false))
+        assertThatThrownBy(() ->
+                        new EventParser(wide, wide.length, new Normalisation(null, false), NOW).nativeEvents(false))
                 .hasMessageContaining("UTF-16");
     }
 
@@ -195,6 +196,6 @@ class EventParserTest {
 
     private static Submission parse(String body) {
         byte[] bytes = body.getBytes(UTF_8);
-        return new EventParser(bytes, bytes.length, new Spelling(null, false), NOW).nativeEvents(false);
+        return new EventParser(bytes, bytes.length, new Normalisation(null, false), NOW).nativeEvents(false);
     }
 }

@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -57,7 +57,7 @@ public final class IntakeBenchmark {
         time(
                 "the same as British ones",
                 phones,
-                body -> new EventParser(body, body.length, new Spelling("GB", false), NOW)
+                body -> new EventParser(body, body.length, new Normalisation("GB", false), NOW)
                         .nativeEvents(false)
                         .bytes());
     }
@@ -93,7 +93,7 @@ public final class IntakeBenchmark {
     }
 
     private static EventParser parser(byte[] body) {
-        return new EventParser(body, body.length, new Spelling("US", false), NOW);
+        return new EventParser(body, body.length, new Normalisation("US", false), NOW);
     }
 
     private static List<byte[]> bodies(Function<Random, String> event, String between, String before, String after) {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.identifier.Flaw;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,7 +51,7 @@ class LabelledFillerTest {
 
     private static EventParser parser(String event) {
         byte[] body = event.replace('\'', '"').getBytes(UTF_8);
-        return new EventParser(body, body.length, new Spelling(null, true), NOW);
+        return new EventParser(body, body.length, new Normalisation(null, true), NOW);
     }
 
     private static List<Flaw> flawsOf(Submission submission) {

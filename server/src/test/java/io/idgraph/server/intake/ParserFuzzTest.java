@@ -13,8 +13,8 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.simulated.Mutator;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -159,7 +159,7 @@ class ParserFuzzTest {
     }
 
     private static EventParser parser(byte[] bytes) {
-        return new EventParser(bytes, bytes.length, new Spelling("US", false), 1_767_225_600_000L);
+        return new EventParser(bytes, bytes.length, new Normalisation("US", false), 1_767_225_600_000L);
     }
 
     private static LookupRequest lookupByScanner(byte[] bytes) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Flaw;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -353,7 +353,7 @@ class SegmentFormatTest {
                 {"batch":[{"userId":"u","anonymousId":"c"}],"context":{"device":{"id":"d"}}}
                 {"userId":"v","batch":"spring","properties":{"batch":[{}]}}""".getBytes(UTF_8);
 
-        Submission parsed = new EventParser(body, body.length, new Spelling("US", false), 1).segmentEvents();
+        Submission parsed = new EventParser(body, body.length, new Normalisation("US", false), 1).segmentEvents();
 
         assertThat(only(parsed).identifiers()).hasToString("[login:v]");
         assertThat(parsed.remarks().getFirst().refusal()).hasToString("BATCH_AS_EVENT");
@@ -376,7 +376,7 @@ class SegmentFormatTest {
 
     private static Submission batch(String body, long nowMillis) {
         byte[] bytes = body.getBytes(UTF_8);
-        return new EventParser(bytes, bytes.length, new Spelling("US", false), nowMillis)
+        return new EventParser(bytes, bytes.length, new Normalisation("US", false), nowMillis)
                 .segmentBatch(new SegmentEnvelope(bytes, bytes.length));
     }
 }

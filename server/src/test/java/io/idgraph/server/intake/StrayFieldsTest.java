@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.graph.identifier.Flaw;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -165,6 +165,7 @@ class StrayFieldsTest {
 
     private static EventParser parser(String body, Upgrades upgrades) {
         byte[] bytes = body.replace('\'', '"').getBytes(UTF_8);
-        return new EventParser(bytes, bytes.length, new Recipient("shop", new Spelling(null, false), upgrades), NOW);
+        return new EventParser(
+                bytes, bytes.length, new Recipient("shop", new Normalisation(null, false), upgrades), NOW);
     }
 }

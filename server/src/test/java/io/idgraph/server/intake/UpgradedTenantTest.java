@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.graph.identifier.Flaw;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +47,7 @@ class UpgradedTenantTest {
                         body.length,
                         new Recipient(
                                 "t",
-                                new Spelling(null, false),
+                                new Normalisation(null, false),
                                 new Upgrades(UPGRADED_AT, UPGRADED_AT, UPGRADED_AT, UPGRADED_AT)),
                         86_410_000)
                 .segmentBatch(new SegmentEnvelope(body, body.length));

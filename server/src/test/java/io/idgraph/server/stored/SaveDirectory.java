@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
-import io.idgraph.platform.Beat;
+import io.idgraph.node.NodeSettings;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
@@ -115,7 +115,7 @@ class SaveDirectory {
                 usual.copiedProfileSizeMax());
         return new TestCluster(
                 directory,
-                new NodeSettings(replication, ControlSettings.defaults(), shards, Beat.Settings.DEFAULT),
+                new NodeSettings(replication, ControlSettings.defaults(), shards, GroupCommit.Settings.DEFAULT),
                 NODES,
                 LOOPS);
     }

@@ -3,9 +3,9 @@ package io.idgraph.server.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.cluster.NodeSettings;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.server.NodeProcess;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;

@@ -1,10 +1,10 @@
 package io.idgraph.simulator;
 
-import io.idgraph.cluster.Node;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.node.Node;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.World;

@@ -1,12 +1,12 @@
 package io.idgraph.simulator;
 
-import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.CensusView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.identity.RestoreMark;
-import io.idgraph.platform.Beat;
+import io.idgraph.node.NodeSettings;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.ReplicationSettings;
@@ -128,7 +128,7 @@ final class Drill {
                 new ControlSettings(
                         usual.heartbeatMillis(), REBUILD_MILLIS, 500, usual.movesPerNode(), usual.eventsPerCore()),
                 ShardSettings.defaults(),
-                Beat.Settings.DEFAULT);
+                GroupCommit.Settings.DEFAULT);
     }
 
     private void take(Step step) {

@@ -1,9 +1,9 @@
 package io.idgraph.simulator;
 
-import io.idgraph.cluster.Node;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.node.Node;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.World;

@@ -1,6 +1,5 @@
 package io.idgraph.simulator;
 
-import io.idgraph.cluster.Node;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.control.api.KeyHash;
@@ -11,6 +10,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.node.Node;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;

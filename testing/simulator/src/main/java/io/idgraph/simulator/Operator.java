@@ -1,6 +1,5 @@
 package io.idgraph.simulator;
 
-import io.idgraph.cluster.Node;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.api.RestoreProgress;
@@ -12,6 +11,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.node.Node;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;

@@ -1,14 +1,14 @@
 package io.idgraph.simulator;
 
-import io.idgraph.cluster.Node;
+import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.cluster.api.TenantInfo;
-import io.idgraph.cluster.archive.ArchivePaths;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.node.Node;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.FileSearch;
@@ -35,7 +35,7 @@ import java.util.function.ToLongFunction;
  */
 final class Purging {
     private static final String NAME = "purging";
-    private static final String SPELLING = new Spelling(null, true).code();
+    private static final String SPELLING = new Normalisation(null, true).code();
     private static final int PAUSE_MILLIS_MAX = 1_000;
     private static final long POLL_MILLIS = 200;
     private static final long KEEP_MILLIS = 30_000;

@@ -1,9 +1,9 @@
 package io.idgraph.simulator;
 
-import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
-import io.idgraph.platform.Beat;
+import io.idgraph.node.NodeSettings;
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.replication.DiskShares;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.simulated.NetworkConditions;
@@ -124,6 +124,6 @@ record Scenario(
                         usual.movesPerNode(),
                         world.chance(0.5) ? usual.eventsPerCore() : world.pick(List.of(5, 20, 60))),
                 world.chance(0.7) ? ShardSettings.tiny() : ShardSettings.defaults(),
-                world.pick(List.of(Beat.Settings.DEFAULT, new Beat.Settings(10, 5))));
+                world.pick(List.of(GroupCommit.Settings.DEFAULT, new GroupCommit.Settings(10, 5))));
     }
 }

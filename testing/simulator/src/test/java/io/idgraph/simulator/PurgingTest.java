@@ -2,7 +2,7 @@ package io.idgraph.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.NodeSettings;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;

@@ -26,7 +26,9 @@ class ArchitectureTest {
         "io.idgraph.replication..",
         "io.idgraph.rpc..",
         "io.idgraph.control..",
-        "io.idgraph.cluster.."
+        "io.idgraph.cluster..",
+        "io.idgraph.backup..",
+        "io.idgraph.node.."
     };
 
     private static final String NONDETERMINISTIC_CALLS = String.join(
@@ -61,11 +63,13 @@ class ArchitectureTest {
         "rpc,         wire platform replication",
         "control,     wire platform replication rpc",
         "cluster,     wire platform replication graph rpc control",
-        "server,      wire platform replication graph rpc control cluster",
+        "backup,      wire platform replication graph rpc control cluster",
+        "node,        wire platform replication graph rpc control cluster backup",
+        "server,      wire platform replication graph rpc control cluster backup node",
         "client,      ''",
         "connectors,  graph client",
         "testkit,     client",
-        "cli,         platform replication graph control cluster server client connectors testkit",
+        "cli,         platform replication graph control cluster backup node server client connectors testkit",
         "checks,      cli testkit"
     })
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {

@@ -1,7 +1,7 @@
 package io.idgraph.experiments.crossshard;
 
-import io.idgraph.cluster.Node;
-import io.idgraph.cluster.NodeSettings;
+import io.idgraph.node.Node;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;

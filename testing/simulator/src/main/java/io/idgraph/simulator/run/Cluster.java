@@ -1,8 +1,8 @@
 package io.idgraph.simulator.run;
 
-import io.idgraph.cluster.Node;
-import io.idgraph.cluster.NodeSettings;
 import io.idgraph.control.Control;
+import io.idgraph.node.Node;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.replication.Group;
 import io.idgraph.simulated.Drive;

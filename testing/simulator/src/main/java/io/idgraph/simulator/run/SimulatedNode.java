@@ -1,12 +1,12 @@
 package io.idgraph.simulator.run;
 
-import io.idgraph.cluster.Node;
-import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.identity.ClusterId;
 import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.node.Node;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Platform;

@@ -1,12 +1,12 @@
 package io.idgraph.simulator.traffic;
 
-import io.idgraph.cluster.Node;
 import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.query.LookupBatch;
+import io.idgraph.node.Node;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.idgraph.simulator.traffic;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.simulated.World;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Register {
     private static final int PEOPLE_PER_CALL = 1_000;
-    private static final Spelling SPELLING = new Spelling(null, true);
+    private static final Normalisation SPELLING = new Normalisation(null, true);
 
     /** Until its commit is known everywhere, a loss may keep a write and give it another ID. */
     private static final long SETTLING_MILLIS = 2_000;

@@ -1,6 +1,6 @@
 package io.idgraph.simulator.traffic;
 
-import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.simulated.World;
 import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.model.WeakJoins;
@@ -89,8 +89,8 @@ public record TenantPlan(
         return new TenantPlan(name, partitions, spreads, width, ballast, true, repairing);
     }
 
-    Spelling spelling() {
-        return new Spelling(null, policies.getFirst().hashedEmails());
+    Normalisation spelling() {
+        return new Normalisation(null, policies.getFirst().hashedEmails());
     }
 
     TenantPlan named(String other) {

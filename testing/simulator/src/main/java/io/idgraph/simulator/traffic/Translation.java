@@ -7,8 +7,8 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
-import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.HeldPair;
@@ -46,7 +46,7 @@ final class Translation {
 
     private Translation() {}
 
-    static EventBatch batch(List<Event> events, long receivedMillis, Spelling spelling) {
+    static EventBatch batch(List<Event> events, long receivedMillis, Normalisation spelling) {
         return EventBatch.of(
                 events.stream()
                         .map(event -> new io.idgraph.graph.event.Event(
@@ -72,11 +72,11 @@ final class Translation {
                         policy.weakJoins().name()));
     }
 
-    static List<Identifier> identifiers(List<String> texts, Spelling spelling) {
+    static List<Identifier> identifiers(List<String> texts, Normalisation spelling) {
         return texts.stream().map(text -> identifier(text, spelling)).toList();
     }
 
-    static Identifier identifier(String text, Spelling spelling) {
+    static Identifier identifier(String text, Normalisation spelling) {
         return text.startsWith("email:") ? Normaliser.of(spelling).parse(text) : Identifier.of(text);
     }
 
@@ -155,7 +155,7 @@ final class Translation {
     }
 
     /** A restore erases by fingerprints, which only the tenant's seed can match with identifiers. */
-    static Event restated(Event entry, Collection<String> known, long seed, Spelling spelling) {
+    static Event restated(Event entry, Collection<String> known, long seed, Normalisation spelling) {
         Map<String, String> byFingerprint = new HashMap<>();
         known.forEach(text -> byFingerprint.put(
                 Fingerprint.of(new Keys(seed), identifier(text, spelling)).toString(), text));

@@ -98,9 +98,9 @@ final class Claim {
         return intact && !(provisional && hasContestedEnd());
     }
 
-    Level level(Policy policy) {
-        Level one = first.level(policy);
-        Level other = second.level(policy);
+    Strength level(Policy policy) {
+        Strength one = first.level(policy);
+        Strength other = second.level(policy);
         return one.isAbove(other) ? other : one;
     }
 }

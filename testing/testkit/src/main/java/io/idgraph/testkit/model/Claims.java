@@ -158,7 +158,7 @@ final class Claims {
 
     void noteExpiry(Member member) {
         int least = holds.policy().weakJoins() == WeakJoins.FIRST ? 1 : 2;
-        if (member.level(holds.policy()) != Level.STRONG
+        if (member.level(holds.policy()) != Strength.STRONG
                 && Stream.of("login", "email", "phone").anyMatch(kind -> member.everPairedWith(kind) >= least)) {
             usedBeforeExpiry.add(member.key);
         }
@@ -234,7 +234,7 @@ final class Claims {
         if (!end.contested
                 && (partner.isLoginOrEmail() || partner.is("phone"))
                 && (end.everPairedWith(partner.kind) > 1 || floors.has(end.key) || usedBeforeExpiry.contains(end.key))
-                && end.level(holds.policy()) != Level.STRONG) {
+                && end.level(holds.policy()) != Strength.STRONG) {
             end.contested = true;
             repair.suspect(end);
         }

@@ -133,8 +133,8 @@ record Holds(Policy policy) {
 
     /** For a pair between two profiles. */
     boolean isShared(Claim claim) {
-        Level level = claim.level(policy);
-        if (level == Level.STRONG) {
+        Strength level = claim.level(policy);
+        if (level == Strength.STRONG) {
             return false;
         }
         if (policy.weakJoins() == WeakJoins.ANY) {
@@ -151,7 +151,7 @@ record Holds(Policy policy) {
                 && profile.owner.is("login")
                 && profile.owner.introduced
                 && profile.all.contains(profile.owner.match)
-                && claim.level(policy) != Level.STRONG;
+                && claim.level(policy) != Strength.STRONG;
     }
 
     boolean isInsideACutIntroduction(Claim claim) {
@@ -159,14 +159,14 @@ record Holds(Policy policy) {
         return !claim.isApart()
                 && left != null
                 && left.introduced
-                && claim.level(policy) != Level.STRONG
+                && claim.level(policy) != Strength.STRONG
                 && !claim.hasContestedEnd()
                 && !left.profile.cuts().isEmpty();
     }
 
     /** Whether a profile that gains this one may thereby become somebody else's. */
     boolean disturbs(Profile gained) {
-        return hasAbove(gained.types(), Level.BROWSER) || !gained.cuts().isEmpty();
+        return hasAbove(gained.types(), Strength.BROWSER) || !gained.cuts().isEmpty();
     }
 
     /** For a new pair of a plain link. The subject is that link's first identifier. */
@@ -236,8 +236,8 @@ record Holds(Policy policy) {
                 && (one.match == null || one.match.equals(other));
     }
 
-    private boolean hasAbove(Stream<String> types, Level level) {
-        return types.anyMatch(type -> Level.of(type, policy).isAbove(level));
+    private boolean hasAbove(Stream<String> types, Strength level) {
+        return types.anyMatch(type -> Strength.of(type, policy).isAbove(level));
     }
 
     /** The types of a profile, without its emails if the other has them all in some spelling. */

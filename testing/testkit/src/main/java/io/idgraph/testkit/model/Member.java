@@ -91,8 +91,8 @@ final class Member {
         return ownerClass() == BROWSERS;
     }
 
-    Level level(Policy policy) {
-        return Level.of(Identifiers.typeOf(key), policy);
+    Strength level(Policy policy) {
+        return Strength.of(Identifiers.typeOf(key), policy);
     }
 
     int everPairedWith(String partnerKind) {

@@ -109,7 +109,7 @@ final class Repair {
 
     /** A person confirms her own and no other, while a till's customers confirm none or many. */
     private static boolean isSpared(Member member, String crowd, Policy policy) {
-        if (crowd.equals("login") && member.level(policy) != Level.STRONG) {
+        if (crowd.equals("login") && member.level(policy) != Strength.STRONG) {
             return false;
         }
         List<Claim> confirmed = confirmedWith(member, crowd);

@@ -1,0 +1,2 @@
+/** What drives the archive: its setting, the schedule of snapshots, the register, pruning and checks. */
+package io.idgraph.backup.schedule;

@@ -1,4 +1,0 @@
-package io.idgraph.cluster.archive;
-
-/** Where one cluster keeps the snapshots, log and removals of one lineage. */
-public record TenantFolder(long cluster, long lineage) {}

@@ -1,9 +1,0 @@
-package io.idgraph.cluster.backup;
-
-/** What {@code Method.BACKUP} asks of the control leader. The ordinal travels between nodes. */
-enum BackupAsk {
-    STATUS,
-    AWAIT_REGISTER,
-    SNAPSHOT,
-    VERIFY
-}

@@ -1,2 +1,0 @@
-/** What drives the archive: its setting, the schedule of snapshots, the register, pruning and checks. */
-package io.idgraph.cluster.backup;

@@ -1,2 +1,0 @@
-/** Runs a tenant's log again on a stand-in, for a restore or a recovery. */
-package io.idgraph.cluster.replay;

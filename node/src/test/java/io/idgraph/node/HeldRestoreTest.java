@@ -1,0 +1,210 @@
+package io.idgraph.node;
+
+import static io.idgraph.cluster.api.RecoveryRequest.WITH_LOSS;
+import static io.idgraph.node.TestCluster.identifiers;
+import static io.idgraph.node.TestCluster.link;
+import static io.idgraph.node.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.platform.Problem;
+import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies that name no archive take no writes until the operator has said whether there is one. */
+class HeldRestoreTest extends ColdRestoreFixture {
+    private static final String PHONE = "phone:+14155552671";
+    private static final Event ERASURE = operator(Op.ERASE, "e", 5, "login:ada");
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void everyWriteIsRefusedWithTheCommandsButReadsAreAnswered(int partitions) {
+        archive.tenant("shop", partitions);
+        restoreFromBeforeArchive(() -> {});
+
+        assertRefusesWrites();
+        assertThat(has("shop", "login:ada")).isTrue();
+        assertThat(archive.exists("new")).isFalse();
+    }
+
+    @Test
+    void neitherARestartNorASecondMarkNorAnotherTenantsRestoreEndsThat() {
+        restoreFromBeforeArchive(() -> {});
+
+        cluster.nodeMachines().forEach(Machine::losePower);
+        cluster.startStopped();
+        cluster.world.runFor(10_000);
+        assertRefusesWrites();
+
+        archive.restore(RestoreFixture.one("shop", "copy", 0));
+        assertRefusesWrites();
+
+        markAndStart(backUp());
+        awaitCensus();
+        assertRefusesWrites();
+    }
+
+    @Test
+    void copiesThatNameTheirArchiveNeedNoCommand() {
+        markAndStart(backup);
+        awaitCensus();
+
+        save(ERASURE);
+
+        assertThat(has("shop", "login:ada")).isFalse();
+    }
+
+    @Test
+    void anErasureThatWasRefusedTakesWhatOnlyTheArchiveHadOnceItIsResent() {
+        save(link(2, "login:ada", PHONE));
+        restoreFromBeforeArchive(() -> save(
+                operator(Op.UNLINK, "u", 3, "login:ada", PHONE),
+                link(4, "login:bob", PHONE),
+                link(4, "login:ada", "cookie:hers")));
+        assertThatThrownBy(() -> save(ERASURE)).hasMessageContaining("backup set");
+
+        setArchive(ARCHIVE);
+        recover("shop", WITH_LOSS);
+        save(ERASURE);
+
+        assertThat(Stream.of("login:ada", "cookie:hers", "login:bob", PHONE).filter(one -> has("shop", one)))
+                .containsExactly("login:bob", PHONE);
+    }
+
+    @Test
+    void anArchivedSuppressionOutlivesTheLossOfTheClusterBeforeItsRecovery() {
+        restoreFromBeforeArchive(() -> save(new Event(Op.ERASE, "s", 3, identifiers("login:ada"), Flags.SUPPRESS)));
+        assertThatThrownBy(() -> save(ERASURE)).hasMessageContaining("backup set");
+        setArchive(ARCHIVE);
+        assertThatThrownBy(() -> save(ERASURE)).hasMessageContaining("set aside");
+        cluster.world.runFor(30_000);
+
+        RestoreFixture other = archive.elsewhere();
+        var restored = other.restore(ArchiveScenes.withYes(RestoreFixture.one("shop", null, 0)));
+        other.cluster.write("n1", restored, link(9, "login:ada"));
+
+        assertThat(other.export(restored)).isEmpty();
+    }
+
+    @Test
+    void nothingExpiresByThePolicyOfTheCopies() {
+        long twentyDays = Duration.ofDays(20).toMillis();
+        expireCookiesAfter(30);
+        save(link(cluster.world.machine("n0").wallMillis() - twentyDays, "login:ada", "cookie:c"));
+        restoreFromBeforeArchive(() -> expireCookiesAfter(400));
+
+        cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(twentyDays));
+        cluster.world.runFor(90_000);
+        assertThat(has("shop", "cookie:c")).isTrue();
+
+        turnArchiveOff();
+        cluster.world.runFor(90_000);
+        assertThat(has("shop", "cookie:c")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"off", "/typo", "marked again"})
+    void aClusterThatHasGoneOnWithoutTheArchiveNeverJoinsIt(String way) {
+        restoreFromBeforeArchive(() -> archiveLink("login:eve"));
+        if (way.equals("/typo")) {
+            setArchive(way);
+        } else {
+            turnArchiveOff();
+        }
+        save(ERASURE);
+        if (way.equals("marked again")) {
+            markAndStart(backUp());
+            awaitCensus();
+        }
+        List<String> objects = archive.store().names();
+
+        assertThatThrownBy(() -> setArchive(ARCHIVE)).hasMessageContainingAll("another history", "new URL");
+
+        assertThat(archive.store().names()).isEqualTo(objects);
+        setArchive("/new");
+        archiveLink("login:since");
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void norOneThatHasTheDeletionOfItsTenant() {
+        restoreFromBeforeArchive(() -> {
+            cluster.call("n0", service -> service.deleteTenant("shop"));
+            cluster.world.runFor(10_000);
+        });
+        turnArchiveOff();
+
+        assertThatThrownBy(() -> setArchive(ARCHIVE)).hasMessageContaining("another history");
+    }
+
+    @Test
+    void norOneThatWasGivenUpWhileTheCensusWaitedForIt() {
+        archiveErasureOfAda();
+        archive.store().setUnreachable(true);
+        markAndStart(backup);
+        cluster.world.runFor(10_000);
+        turnArchiveOff();
+        awaitCensus();
+        archive.store().setUnreachable(false);
+
+        assertThatThrownBy(() -> setArchive(ARCHIVE)).hasMessageContaining("another history");
+    }
+
+    @Test
+    void butItReturnsToItsOwnLaterArchiveAndSoDoItsCopies() {
+        restoreFromBeforeArchive(() -> {});
+        turnArchiveOff();
+        cluster.world.runFor(10_000);
+        List<Drive.Image> alone = backUp();
+        setArchive("/own");
+        turnArchiveOff();
+        setArchive("/own");
+        archiveErasureOfAda();
+
+        markAndStart(alone);
+        awaitCensus();
+        setArchive("/own");
+        recover("shop", WITH_LOSS);
+
+        assertThat(has("shop", "login:ada")).isFalse();
+    }
+
+    private void assertRefusesWrites() {
+        var shop = archive.find("shop");
+        EventBatch events = EventBatch.of(List.of(ERASURE));
+        var together = new ShardWrite(shop.home(), 1, events.byteSize());
+        together.add(shop, "", events);
+        cluster.call("n1", service -> {
+            service.writeTogether(together, 1_000);
+            return together.done();
+        });
+
+        assertThat(together.failure(0)).hasMessageContainingAll("backup set", "backup off");
+        Stream.<Runnable>of(() -> save(ERASURE), () -> expireCookiesAfter(1), () -> archive.tenant("new", 1))
+                .forEach(write -> assertThatThrownBy(write::run).hasMessageContainingAll("backup set", "backup off"));
+        assertThat(problems()).singleElement().asString().contains("restore_needs_archive", "backup set", "backup off");
+    }
+
+    private List<Problem> problems() {
+        return Stream.of("n0", "n1", "n2")
+                .flatMap(node -> cluster.node(node).problems().stream())
+                .toList();
+    }
+
+    private void expireCookiesAfter(int days) {
+        cluster.call("n0", service -> service.putTenant("shop", PolicyChange.NONE.withExpiry(Map.of("cookie", days))));
+    }
+}

@@ -1,0 +1,90 @@
+package io.idgraph.node;
+
+import static io.idgraph.node.ArchiveScenes.ALL;
+import static io.idgraph.node.ArchiveScenes.add;
+import static io.idgraph.node.ArchiveScenes.erase;
+import static io.idgraph.node.ArchiveScenes.objects;
+import static io.idgraph.node.ArchiveScenes.served;
+import static io.idgraph.node.ArchiveScenes.shopAt;
+import static io.idgraph.node.ArchiveScenes.withYes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The archive loses the newest objects of its log, which have an erasure, and perhaps those of its removals too. */
+class LostEndOfRemovalsTest {
+    private static final long ARCHIVING_MILLIS = 20_000;
+
+    private final RestoreFixture source = new RestoreFixture();
+    private final LossFixture disks = new LossFixture(source.cluster) {};
+    private long early;
+    private List<String> older;
+    private List<Drive.Image> copies;
+
+    @BeforeEach
+    void archiveTwoErasures() {
+        source.tenant("shop", 1);
+        early = add(source, "shop", "ada", "bob", "eve");
+        source.archive();
+        erase(source, "shop", "ada");
+        source.cluster.world.runFor(ARCHIVING_MILLIS);
+        older = source.store().names();
+        copies = disks.backUp();
+        erase(source, "shop", "bob");
+        source.cluster.world.runFor(ARCHIVING_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void yesAloneRestoresNobodyWhoWasErased(boolean goesBack) {
+        RestoreFixture target = source.elsewhere();
+        loseNewest(target, "/log/");
+        loseNewest(target, "/removals/");
+        RestoreRequest request = goesBack ? shopAt(early) : ALL;
+
+        assertThat(target.failureOf(withYes(request))).contains("removals", "--accept-lost-erasures");
+
+        assertThat(target.run(request.acceptingLostErasures())
+                        .results()
+                        .getFirst()
+                        .losses())
+                .anyMatch(loss -> loss.contains("removals"));
+        assertThat(served(target, "shop", "ada", "bob", "eve")).containsExactly("bob", "eve");
+    }
+
+    @Test
+    void norRecoversThem() {
+        source.cluster.nodeMachines().forEach(Machine::kill);
+        loseNewest(source, "/log/");
+        loseNewest(source, "/removals/");
+        disks.restore(copies);
+        disks.awaitCensus();
+
+        assertThatThrownBy(() -> source.cluster.recover(source.find("shop"), RecoveryRequest.WITH_LOSS))
+                .hasMessageContainingAll("removals", "--accept-lost-erasures");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/log/", "/removals/"})
+    void itSufficesIfOneOfTheTwoIsLeft(String lost) {
+        RestoreFixture target = source.elsewhere();
+        loseNewest(target, lost);
+
+        target.restore(withYes(shopAt(early)));
+
+        assertThat(served(target, "shop", "ada", "bob", "eve")).containsExactly("eve");
+    }
+
+    private void loseNewest(RestoreFixture at, String folder) {
+        objects(at, folder).stream().filter(name -> !older.contains(name)).forEach(at.store()::lose);
+    }
+}

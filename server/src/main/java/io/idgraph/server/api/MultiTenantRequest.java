@@ -1,0 +1,277 @@
+package io.idgraph.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.cluster.api.WriteProgress;
+import io.idgraph.graph.identifier.Normalisation;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.EventParser;
+import io.idgraph.server.intake.MultiTenantSubmission;
+import io.idgraph.server.intake.Recipient;
+import io.idgraph.server.intake.RequestTooLargeException;
+import io.idgraph.server.intake.Submission;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Saves and answers one parsed request for many tenants. */
+final class MultiTenantRequest {
+    /** One tenant that uses up the time must not cost the others their profiles. */
+    private static final long LATE_LOOKUP_MILLIS = 250;
+
+    private final Tenants tenants;
+    private final EventIntake intake;
+    private final Call call;
+    private final String source;
+    private final ReceiptTime receipt;
+    private final long now;
+    private final IdentityService service;
+    private final WriteOrder.Turn turn;
+
+    // Added to on the loop, and read on the request's thread when time is up.
+    private final Set<Integer> shardsSent = ConcurrentHashMap.newKeySet();
+    private final Set<String> tenantsSent = ConcurrentHashMap.newKeySet();
+
+    private boolean isAnswered;
+    private boolean isAnyOverQuota;
+
+    MultiTenantRequest(Tenants tenants, EventIntake intake, Call call, String source, ReceiptTime receipt) {
+        this.tenants = tenants;
+        this.intake = intake;
+        this.call = call;
+        this.source = source;
+        this.receipt = receipt;
+        now = receipt.millis();
+        // Cut off at a short timeout, a write would stay in doubt, and nothing could follow it on this connection.
+        service = tenants.service().within(call.longestLimit());
+        turn = WriteOrder.turnOf(call);
+    }
+
+    CompletableFuture<Response> save(MultiTenantSubmission mixed, WriteTicket ticket, long timeoutMillis) {
+        tenants.meant().requireKey(call);
+        receipt.requireDated(mixed.parsed());
+        if (tenants.meant().followsAnyDeletion(call)) {
+            requireNoSuccessor(mixed);
+        }
+        return tenants.quotas()
+                .screen(call, mixed.parts())
+                .thenCompose(screened -> save(mixed, screened, ticket, timeoutMillis));
+    }
+
+    /** The events of a name that nobody has are refused as ever. A successor that is only found later gets none either. */
+    private void requireNoSuccessor(MultiTenantSubmission mixed) {
+        Stream.concat(
+                        Arrays.stream(mixed.parts().tenants()),
+                        mixed.unparsed().stream()
+                                .flatMap(events -> Stream.ofNullable(
+                                        tenants.administration().cachedTenant(events.name()))))
+                .forEach(tenant -> tenants.meant().requireNoLaterDeletion(call, tenant.name()));
+    }
+
+    private CompletableFuture<Response> save(
+            MultiTenantSubmission mixed, List<ShardWrite> screened, WriteTicket ticket, long timeoutMillis) {
+        WriteProgress progress = ticket.sending(mixed.pileOfEvent().size());
+        List<ShardWrite> writes = new ArrayList<>(screened.size());
+        for (ShardWrite write : screened) {
+            if (write.done().isDone()) {
+                progress.ended(write.eventCount(0), Failure.OVER_QUOTA);
+                stopBehind(write.tenant(0).name(), false, write.failure(0));
+            } else {
+                writes.add(write);
+            }
+        }
+        writes.forEach(write -> write.reportTo(progress));
+        List<LateTenant> late = mixed.unparsed().stream().map(LateTenant::new).toList();
+        List<CompletableFuture<?>> underWay = new ArrayList<>();
+        // These hold no events or outcomes, since they are kept until the last tenant's write has ended.
+        late.forEach(tenant -> underWay.add(tenant.outcomes.handle((_, _) -> true)));
+        underWay.add(call.onLoop(() -> send(writes)));
+        CompletableFuture<?> all = Futures.all(underWay);
+        ticket.lastUntil(all);
+        return call.request()
+                .within(timeoutMillis, all.copy())
+                .handle((_, _) -> {
+                    isAnswered = true;
+                    List<EventResults.Part> results = new ArrayList<>();
+                    results.add(MultiTenantResults.of(mixed, intake, call, source, now));
+                    late.forEach(tenant -> results.add(tenant.result()));
+                    writes.forEach(this::stopBehindUnsaved);
+                    if (!all.isDone()) {
+                        call.request().body().keepCountedUntil(all, unfinishedBytes(writes, late));
+                    }
+                    return results;
+                })
+                .thenCompose(results -> enrich(mixed, late, results, timeoutMillis)
+                        .thenApply(_ -> {
+                            Response response = new EventResults(
+                                            results, mixed.pileOfEvent(), EventIntake.hasWriteKey(call))
+                                    .toResponse();
+                            return isAnyOverQuota ? response.withHeader("retry-after", "1") : response;
+                        }));
+    }
+
+    private CompletableFuture<?> enrich(
+            MultiTenantSubmission mixed, List<LateTenant> late, List<EventResults.Part> results, long timeoutMillis) {
+        var profiles = new Enrichment(tenants, call);
+        profiles.add(
+                results.getFirst(),
+                event -> mixed.parts().tenants()[mixed.partOfParsed().getInt(event)]);
+        for (int i = 0; i < late.size(); i++) {
+            LateTenant.Parsed parsed = late.get(i).parsed;
+            if (parsed != null) {
+                profiles.add(results.get(i + 1), _ -> parsed.tenant().entry());
+            }
+        }
+        return profiles.endWithin(Math.max(timeoutMillis, call.request().ageMillis() + LATE_LOOKUP_MILLIS));
+    }
+
+    /** On the loop. */
+    private CompletableFuture<?> send(List<ShardWrite> writes) {
+        List<ShardWrite> piecemeal = new ArrayList<>();
+        for (ShardWrite write : writes) {
+            if (write.shard() != ShardWrite.NO_SHARD && turn.takeAll(write)) {
+                shardsSent.add(write.shard());
+                service.writeTogether(write, turn.limit().millisLeft());
+            } else {
+                piecemeal.add(write);
+            }
+        }
+        piecemeal.forEach(this::sendEachPart);
+        return Futures.allEnded(writes.stream().map(ShardWrite::done).toList());
+    }
+
+    private void sendEachPart(ShardWrite write) {
+        for (int part = 0; part < write.parts(); part++) {
+            var tenant = write.tenant(part);
+            var spelling = write.spelling(part);
+            var events = write.events(part);
+            write.endWith(part, sendInTurn(tenant.name(), () -> service.write(tenant, spelling, events)));
+        }
+        write.dropCall();
+    }
+
+    private CompletableFuture<Outcomes> sendInTurn(String tenant, Supplier<CompletableFuture<Outcomes>> write) {
+        return turn.take(tenant, () -> {
+            tenantsSent.add(tenant);
+            return write.get();
+        });
+    }
+
+    private void stopBehindUnsaved(ShardWrite write) {
+        boolean isSent = shardsSent.contains(write.shard());
+        for (int part = 0; part < write.parts(); part++) {
+            if (!write.hasEnded(part) || write.failure(part) != null) {
+                stopBehind(write.tenant(part).name(), isSent, write.failure(part));
+                tenants.quotas().noteFailure(write.tenant(part), write.failure(part));
+            }
+        }
+    }
+
+    /**
+     * A short timeout can leave other writes under way, and only this connection keeps the client's next ones behind
+     * those. So then it does not end at once.
+     *
+     * @param failure null if the tenant's write has not ended
+     */
+    private void stopBehind(String tenant, boolean isSentWithOthers, @Nullable Throwable failure) {
+        isAnyOverQuota |= Unsaved.after(failure) == Unsaved.OVER_QUOTA;
+        boolean isPassedOver = !isSentWithOthers
+                && !tenantsSent.contains(tenant)
+                && (failure == null || WriteOrder.isUnavailable(failure));
+        if (isPassedOver && call.hasShortTimeout()) {
+            WriteOrder.stopAndLinger(call.request(), tenant);
+        } else if (isPassedOver || WriteOrder.isOverloaded(failure)) {
+            WriteOrder.stopBehind(call.request(), tenant);
+        }
+    }
+
+    /** One late tenant must not keep the others' events in the account. */
+    private static long unfinishedBytes(List<ShardWrite> writes, List<LateTenant> late) {
+        long bytes = 0;
+        for (ShardWrite write : writes) {
+            bytes += write.done().isDone() ? 0 : write.bytes();
+        }
+        for (LateTenant tenant : late) {
+            bytes += tenant.outcomes.isDone() ? 0 : tenant.events.bytes();
+        }
+        return bytes;
+    }
+
+    /** The write of a tenant that has to be looked up first. The others do not wait for that. */
+    private final class LateTenant {
+        private final MultiTenantSubmission.Unparsed events;
+        private final CompletableFuture<@Nullable Outcomes> outcomes;
+        private @Nullable Parsed parsed;
+
+        private record Parsed(Tenants.Tenant tenant, Submission submission) {}
+
+        LateTenant(MultiTenantSubmission.Unparsed events) {
+            this.events = events;
+            outcomes = tenants.find(call, events.name()).thenCompose(tenant -> {
+                var recipient = new Recipient(events.name(), tenant.spelling(), service.upgradesOf(tenant.entry()));
+                return intake.parse(call, events.json().length, () -> receipt.requireDated(parse(recipient)))
+                        .thenCompose(submission -> send(tenant, submission));
+            });
+        }
+
+        EventResults.Part result() {
+            if (parsed != null && outcomes.state() == Future.State.SUCCESS) {
+                return intake.saved(call, parsed.tenant.entry(), parsed.submission, outcomes.resultNow(), source, now);
+            }
+            Throwable thrown = outcomes.isDone() ? outcomes.exceptionNow() : null;
+            stopBehind(events.name(), false, thrown);
+            Unsaved why = Unsaved.after(thrown);
+            return why.refusal() != null
+                    ? intake.refused(Submission.refusing(events.eventCount(), why.refusal()))
+                    : new EventResults.Part(
+                            parsed != null ? parsed.submission : judgedWithoutPolicy(), null, _ -> why.place());
+        }
+
+        private CompletableFuture<@Nullable Outcomes> send(Tenants.Tenant tenant, Submission submission) {
+            parsed = new Parsed(tenant, submission);
+            if (isAnswered || submission.batch().count() == 0) {
+                return completedFuture(null);
+            }
+            return tenants.quotas()
+                    .write(
+                            call,
+                            tenant.entry(),
+                            submission.batch(),
+                            () -> call.onLoop(() -> sendInTurn(
+                                    events.name(),
+                                    () -> service.write(tenant.entry(), tenant.spellingCode(), submission.batch()))));
+        }
+
+        private Submission parse(Recipient recipient) {
+            var parser = new EventParser(events.json(), events.json().length, recipient, now)
+                    .from(EventIntake.originOf(call, now))
+                    .atLevel(intake.level())
+                    .notingLeads(Enrichment.isAsked(call));
+            return source.equals("segment")
+                    ? parser.segmentEvents()
+                    : parser.nativeEvents(EventIntake.hasWriteKey(call));
+        }
+
+        private Submission judgedWithoutPolicy() {
+            try {
+                return receipt.requireDated(parse(new Recipient(events.name(), new Normalisation(null, false))))
+                        .withRefusalsOfEveryPolicy();
+            } catch (RequestTooLargeException | HttpError perhapsOnlyThisWayOrForNow) {
+                return Submission.unjudged(events.eventCount());
+            }
+        }
+    }
+}
