@@ -3,7 +3,6 @@
 import json
 from collections.abc import Callable
 from http.client import HTTPConnection
-from time import time
 from urllib.parse import urlencode
 
 import pytest
@@ -74,7 +73,7 @@ def losing_an_answer(cluster: Cluster, meanwhile: Callable[[], object]) -> Scrip
 
     def script(seen: Seen) -> Reply:
         reply = pass_on(cluster, seen)
-        if not left:
+        if not left or reply.status == 410:
             return reply
         assert reply.status == 200
         left.pop()()
@@ -145,26 +144,32 @@ def test_a_key_is_made_once(cluster: Cluster, client: Client, shop: Tenant, stub
     assert Client(cluster.urls, made["key"]).call("GET", path(shop.name))
 
 
-@pytest.mark.parametrize("stops_wall_clock", [False, True])
 @pytest.mark.parametrize("change", CHANGES)
-def test_a_client_that_stood_still_spares_the_successor(
-    stubs: Stubs, monkeypatch: pytest.MonkeyPatch, change: Change, stops_wall_clock: bool
-) -> None:
-    """A suspend stops the monotonic clock, and a paused virtual machine both."""
-    gone = {"error": "tenant_deleted", "tenant": "shop", "deletion": 9, "deletion_age_ms": 30_000, "now": NOW + 60_000}
-
-    def script(seen: Seen) -> Reply:
-        if "last_deletion" in seen.query:
-            return Reply(gone, 410)
-        if not stops_wall_clock:
-            monkeypatch.setattr("idgraph._moment.time", lambda: time() + 60)
-        return LOST
-
-    stub = stubs(script)
+def test_a_client_that_stood_still_spares_the_successor(stubs: Stubs, change: Change) -> None:
+    """Its machine was paused for 1.5 seconds after the first attempt, so the deletion seems older than that."""
+    gone = {"error": "tenant_deleted", "tenant": "shop", "deletion": 9, "deletion_age_ms": 1400, "now": NOW + 1500}
+    stub = stubs(first(LOST, Reply(gone, 410)))
     stub.fixed["/v1/key"] = {"last_deletion": 5, "now": NOW}
     with pytest.raises(IdgraphError, match="tenant_deleted"):
         change(Client(stub.url, "key", route=False), "shop")
-    assert [seen.query.get("last_deletion") for seen in stub.seen] == [None, "5"]
+    assert [seen.query.get("last_deletion") for seen in stub.seen] == ["5", "5"]
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_so_does_a_first_attempt_that_arrives_after_its_repeat(
+    cluster: Cluster, client: Client, shop: Tenant, stubs: Stubs, change: Change
+) -> None:
+    held: list[Seen] = []
+
+    def script(seen: Seen) -> Reply:
+        held.append(seen)
+        return LOST if len(held) == 1 else pass_on(cluster, seen)
+
+    change(behind(script, cluster, stubs), shop.name)
+    remake(client, shop.name)
+    untouched = state_of(client, shop.name)
+    pass_on(cluster, held[0])
+    assert state_of(client, shop.name) == untouched
 
 
 @pytest.mark.usefixtures("clock")

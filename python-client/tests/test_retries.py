@@ -80,8 +80,8 @@ def test_links_are_dated_by_a_time_that_is_kept_for_a_while(stubs: Stubs, clock:
     for _ in range(3):
         shop.send([link(1)])
         stub.fixed["/v1/key"] = {"now": 7}
-        clock.sleep(3)
-    assert [int(seen.query["sent_at"]) for seen in stub.seen] == [NOW, NOW + 3000, 7]
+        clock.sleep(0.625)
+    assert [int(seen.query["sent_at"]) for seen in stub.seen] == [NOW, NOW + 625, 7]
 
 
 def test_but_not_through_a_proxy_that_takes_only_events(stubs: Stubs) -> None:

@@ -11,9 +11,8 @@ from typing import Generic
 
 import msgspec
 
-from ._attempts import Attempts, Heard
+from ._attempts import Attempts
 from ._errors import NO_ANSWER, IdgraphError, blames_node, leaves_doubt
-from ._moment import lead_of
 from ._router import Router
 from ._routes import Routes
 from ._transport import Answer, Request, T
@@ -22,8 +21,8 @@ FIRST_BACKOFF_SECONDS = 0.025
 BACKOFF_SECONDS_MAX = 2.0
 FIRST_LOOKUP_SECONDS = 0.5
 OTHER_CLOCK_SECONDS = 2.0
-# Short, since links fail while their dates are too old, as after a jump of either clock.
-CLOCK_KEPT_SECONDS = 5.0
+# Short, since links fail while their dates are too old, and retries if they name an outdated deletion.
+CLOCK_KEPT_SECONDS = 1.0
 # A node gives up a call 7 seconds after its `sent_at`.
 EXPIRY_SECONDS = 8.0
 SLOWEST_BYTES_PER_SECOND = 32 << 10
@@ -56,7 +55,7 @@ class Call(Generic[T]):
     blamed: frozenset[str] = frozenset()
     attempts: Attempts = field(default_factory=Attempts)
     # A node that has yet to hear of the finalized upgrade tells no number, but takes one.
-    heard_at_start: Heard | None = None
+    heard_at_start: int | None = None
 
 
 class _Clock(msgspec.Struct):
@@ -93,7 +92,7 @@ class Caller:
         self._abandoned_until = 0.0
         # The time that each node last told, and when it did.
         self._told: dict[str, tuple[int | None, float]] = {}
-        self._last_deletion_heard: Heard | None = None
+        self._last_deletion_heard: int | None = None
 
     def call(self, call: Call[T]) -> Answer[T]:
         """A dated call fails only once none of its attempts can come after whatever the program does next."""
@@ -109,8 +108,8 @@ class Caller:
 
     def numbers_deletions(self) -> bool:
         """Whether a retry can be kept from a successor without the ID of its tenant."""
-        if not self._last_deletion_heard:
-            self._heard(self.call(Call(_CLOCK)).value)
+        if self._last_deletion_heard is None:
+            self._last_deletion_heard = self.call(Call(_CLOCK)).value.last_deletion
         return self._last_deletion_heard is not None
 
     def wait_out(self, expiry: float) -> None:
@@ -137,7 +136,8 @@ class Caller:
             try:
                 return self._attempt(nodes, call, seconds)
             except IdgraphError as error:
-                if call.attempts.pass_earlier_deletion(error):
+                if call.attempts.start_over_after(error):
+                    self._last_deletion_heard = call.attempts.last_deletion
                     continue
                 if not _may_repeat(call, error) or call.handles(error):
                     raise
@@ -200,7 +200,8 @@ class Caller:
             raise
 
     def _send_dated(self, node: str, call: Call[T], sent_at: int | None, seconds: float) -> Answer[T]:
-        request = call.attempts.next(call.request, self._last_deletion_heard or call.heard_at_start)
+        heard = self._last_deletion_heard
+        request = call.attempts.next(call.request, call.heard_at_start if heard is None else heard)
         try:
             return self.router.send(node, replace(request, query={**request.query, "sent_at": sent_at}), seconds)
         except IdgraphError as error:
@@ -221,8 +222,5 @@ class Caller:
 
     def _ask_time(self, node: str, seconds: float) -> int | None:
         told = self.router.send(node, _CLOCK, seconds).value
-        self._heard(told)
+        self._last_deletion_heard = told.last_deletion
         return told.now
-
-    def _heard(self, told: _Clock) -> None:
-        self._last_deletion_heard = None if told.last_deletion is None else Heard(told.last_deletion, lead_of(told.now))

@@ -4,18 +4,16 @@ from dataclasses import dataclass, field
 
 from ._answers import Result
 from ._event import Event
-from ._moment import Moment
 
 NO_ANSWER = 0
 
 
 @dataclass(frozen=True, slots=True)
 class Deletion:
-    """The deletion that keeps a retry from a name. It was made by `known_since` at the latest."""
+    """The deletion that keeps an attempt from a name."""
 
     tenant: str
     number: int
-    known_since: Moment
 
 
 @dataclass(eq=False)

@@ -12,7 +12,6 @@ from urllib.parse import quote, urlsplit
 import msgspec
 
 from ._errors import NO_ANSWER, Deletion, IdgraphError
-from ._moment import Moment, lead_of
 
 T = TypeVar("T")
 Query = Mapping[str, str | int | None]
@@ -53,8 +52,6 @@ class _Rejection(msgspec.Struct):
     as_of: int = 0
     tenant: str = ""
     deletion: int = 0
-    deletion_age_ms: int = 0
-    now: int | None = None
 
 
 class Transport:
@@ -134,6 +131,5 @@ def _rejection(status: int, body: bytes, retry_after: float) -> IdgraphError:
         rejection = _Rejection("foreign", f"HTTP status {status}")
     error = IdgraphError(status, rejection.error, rejection.message, retry_after, rejection.as_of)
     if rejection.deletion:
-        known_since = Moment.ago(rejection.deletion_age_ms / 1000, lead_of(rejection.now))
-        error.deletion = Deletion(rejection.tenant, rejection.deletion, known_since)
+        error.deletion = Deletion(rejection.tenant, rejection.deletion)
     return error

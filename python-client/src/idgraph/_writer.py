@@ -146,7 +146,7 @@ class Writer:
         backlog.attempted(len(part.events), 0, attempts)
         if deletion := error.deletion:
             # The request was refused whole, and its other tenants go again at once.
-            if deletion.tenant == backlog.tenant and not backlog.attempts.pass_earlier_deletion(error):
+            if deletion.tenant == backlog.tenant:
                 part.failure = error
         elif error.code == "over_quota":
             self._postpone(part, error)
