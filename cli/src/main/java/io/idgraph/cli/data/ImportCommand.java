@@ -23,6 +23,7 @@ import io.idgraph.connectors.file.Part;
 import io.idgraph.connectors.file.PartRows;
 import io.idgraph.connectors.file.Routing;
 import io.idgraph.connectors.file.Rows;
+import io.idgraph.connectors.file.Sightings;
 import io.idgraph.connectors.file.TenantChecks;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
@@ -61,7 +62,7 @@ public final class ImportCommand implements Callable<Integer> {
     private static final int CHECK_BYTES_PER_ROW = 2_500;
 
     private static final String PARTIAL =
-            "The checks remember only a sample of so many identifiers, and can miss a fault that is in few rows.";
+            "The checks for staff, brands and rounded IDs judge a sample of so many identifiers, and can miss a fault that is in few rows.";
 
     @Mixin
     private Terminal terminal = new Terminal();
@@ -208,12 +209,14 @@ public final class ImportCommand implements Callable<Integer> {
             header.describe(place).forEach(terminal::remark);
         }
         List<String> objections;
-        if (tenant != null) {
-            objections = FileCheck.run(checksFor(tenant, header, tenants), rows);
-        } else {
-            tenants.list();
-            long rowsKeptMax = Runtime.getRuntime().maxMemory() / CHECK_BYTES_PER_ROW;
-            objections = TenantChecks.run(name -> checksFor(name, header, tenants), rows, rowsKeptMax);
+        try (var sightings = new Sightings()) {
+            if (tenant != null) {
+                objections = FileCheck.run(checksFor(tenant, header, sightings, tenants), rows);
+            } else {
+                tenants.list();
+                long rowsKeptMax = Runtime.getRuntime().maxMemory() / CHECK_BYTES_PER_ROW;
+                objections = TenantChecks.run(name -> checksFor(name, header, sightings, tenants), rows, rowsKeptMax);
+            }
         }
         if (!objections.isEmpty()) {
             objections.forEach(terminal::remark);
@@ -221,11 +224,13 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private List<FileCheck> checksFor(String name, @Nullable CsvHeader header, ImportTenants tenants) {
+    private List<FileCheck> checksFor(
+            String name, @Nullable CsvHeader header, Sightings sightings, ImportTenants tenants) {
         Fields fields = header == null ? new Fields.InJson(accepted) : header;
         return List.of(new AllChecks(
                 name,
                 fields,
+                sightings,
                 newEmails ? null : tenants.known(name),
                 () -> tenants.confirmsEmails(name),
                 roundIds,

@@ -15,6 +15,7 @@ public final class AllChecks implements FileCheck {
     public AllChecks(
             String tenant,
             Fields fields,
+            Sightings sightings,
             LoginSample.@Nullable Known known,
             BooleanSupplier confirmsEmails,
             boolean areIdsWhole,
@@ -22,7 +23,10 @@ public final class AllChecks implements FileCheck {
         this.confirmsEmails = confirmsEmails;
         this.ifPartial = ifPartial;
         checks.addAll(List.of(
-                new SharedValues(fields), new StaffLogins(fields), new Brands(tenant), new PersonalNames(fields)));
+                new SharedValues(fields, sightings),
+                new StaffLogins(fields),
+                new Brands(tenant),
+                new PersonalNames(fields)));
         if (known != null) {
             checks.add(new LoginSample(fields, known));
         }

@@ -1,9 +1,6 @@
 package io.idgraph.connectors.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -68,10 +65,9 @@ public final class ImportSource implements Closeable {
         return CloseShieldInputStream.wrap(Channels.newInputStream(whole.position(0)));
     }
 
-    /** The copy is its owner's alone, and on Unix has no name once it is open. */
     private FileChannel copyOfPipe() throws IOException {
         try (InputStream pipe = name.equals("-") ? System.in : Files.newInputStream(Path.of(name))) {
-            var copy = FileChannel.open(Files.createTempFile("idgraph-import", null), READ, WRITE, DELETE_ON_CLOSE);
+            var copy = TemporaryFile.open();
             pipe.transferTo(Channels.newOutputStream(copy));
             return copy;
         }

@@ -2,25 +2,22 @@ package io.idgraph.connectors.file;
 
 import static java.util.stream.Collectors.joining;
 
+import io.idgraph.connectors.file.Person.LinkedId;
+import io.idgraph.connectors.file.Sightings.Crowd;
+import io.idgraph.connectors.file.Sightings.Sighting;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.VendorTypes;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
 
 /** Finds the columns, such as a country, a plan or a device's model, whose values are shared by the rows of different people. */
 final class SharedValues implements FileCheck {
-    /** A value that many rows share keeps coming back, so it is never the one that is forgotten. */
-    private static final int SIGHTINGS_MAX = 200_000;
-
-    private static final int SAMPLE_MAX = 20_000;
     private static final int LINES_SHOWN = 6;
+    private static final Comparator<Crowd> FIRST_FIRST = Comparator.comparingLong(Crowd::number);
 
     /** Unlike a kind or a model: long, with a digit, and without spaces. Hex digits may be fewer. */
     private static final Pattern DEVICE_ID = Pattern.compile("(?=.*\\d)\\S{14,}|\\p{XDigit}{12,}");
@@ -31,59 +28,51 @@ final class SharedValues implements FileCheck {
     /** A model and a kiosk cannot be told apart, and either joins its anonymous visitors. */
     private static final int COOKIES_PER_DEVICE_MIN = 20;
 
-    private record Cell(String type, String identifier, Evidence evidence) {
-        String value() {
-            return identifier.substring(type.length() + 1);
+    private record Cell(LinkedId id, Evidence evidence) {
+        String type() {
+            return id.type();
         }
     }
-
-    private record Sighting(String type, int person, long line) {}
 
     private final Fields fields;
     private final Map<String, Boolean> isQuestioned = new HashMap<>();
     private final Map<String, Evidence> evidence = new HashMap<>();
-    private final SequencedMap<String, List<Sighting>> recent = new LinkedHashMap<>(16, 0.75f, true);
+    private final Sightings sightings;
+    private final int watcher;
 
-    /** These are remembered however far apart their rows are. */
-    private final Sample<List<Sighting>> sample = new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1));
+    /** The first of each type. */
+    private final Map<String, Crowd> crowds = new HashMap<>();
 
-    private final Map<String, String> objections = new LinkedHashMap<>();
-    private int sightings;
-    private boolean hasForgotten;
-
-    SharedValues(Fields fields) {
+    SharedValues(Fields fields, Sightings sightings) {
         this.fields = fields;
+        this.sightings = sightings;
+        watcher = sightings.watch(
+                crowd -> crowds.merge(Person.typeOf(crowd.identifier()), crowd, BinaryOperator.minBy(FIRST_FIRST)));
     }
 
-    private boolean isUnjudged(String type) {
-        return !objections.containsKey(type)
-                && isQuestioned.computeIfAbsent(
-                        type,
-                        _ -> (KnownColumns.isDevice(type) || KnownColumns.isCustomType(type))
-                                && fields.nameOf(type) != null);
+    private boolean isQuestioned(String type) {
+        return isQuestioned.computeIfAbsent(
+                type,
+                _ -> (KnownColumns.isDevice(type) || KnownColumns.isCustomType(type)) && fields.nameOf(type) != null);
     }
 
     @Override
     public List<String> objections() {
-        return List.copyOf(objections.values());
-    }
-
-    @Override
-    public boolean isPartial() {
-        return hasForgotten;
+        sightings.count();
+        return crowds.values().stream().sorted(FIRST_FIRST).map(this::objection).toList();
     }
 
     @Override
     public void look(Row row, Person person) {
-        if (person.ids().stream().noneMatch(id -> isUnjudged(id.type()))) {
+        if (person.ids().stream().noneMatch(id -> isQuestioned(id.type()))) {
             return;
         }
         List<Cell> cells = person.ids().stream()
-                .map(id -> new Cell(id.type(), id.text(), evidence.computeIfAbsent(id.type(), Evidence::of)))
+                .map(id -> new Cell(id, evidence.computeIfAbsent(id.type(), Evidence::of)))
                 .sorted(Comparator.comparing(Cell::evidence))
                 .toList();
         for (Cell value : cells) {
-            if (!isUnjudged(value.type())) {
+            if (!isQuestioned(value.type())) {
                 continue;
             }
             boolean isDevice = KnownColumns.isDevice(value.type());
@@ -107,10 +96,6 @@ final class SharedValues implements FileCheck {
                         .ifPresent(cookie -> note(value, cookie, COOKIES_PER_DEVICE_MIN, row.line()));
             }
         }
-        while (sightings > SIGHTINGS_MAX) {
-            sightings -= recent.pollFirstEntry().getValue().size();
-            hasForgotten = true;
-        }
     }
 
     /** The rules hold a second one until it is confirmed. */
@@ -120,34 +105,20 @@ final class SharedValues implements FileCheck {
 
     private static boolean isDeviceId(Cell cell) {
         return KnownColumns.isDevice(cell.type())
-                && DEVICE_ID.matcher(cell.value()).matches();
+                && DEVICE_ID.matcher(cell.id().value()).matches();
     }
 
     private void note(Cell value, Cell person, int needed, long line) {
-        List<Sighting> seen = recent.computeIfAbsent(value.identifier(), identifier -> {
-            List<Sighting> earlier = Objects.requireNonNullElseGet(sample.of(identifier), () -> new ArrayList<>(1));
-            sightings += earlier.size();
-            return earlier;
-        });
-        int hash = person.identifier().hashCode();
-        if (seen.stream().anyMatch(earlier -> earlier.person() == hash)) {
-            return;
-        }
-        seen.add(new Sighting(person.type(), hash, line));
-        sightings++;
-        List<Sighting> rivals = seen.stream()
-                .filter(other -> other.type().equals(person.type()))
-                .toList();
-        if (rivals.size() >= needed) {
-            objections.putIfAbsent(value.type(), objection(value, rivals));
-        }
+        sightings.add(watcher, value.id(), person.id(), needed, line);
     }
 
     private static boolean isBrowser(Cell cell) {
         return cell.type().equals("cookie") || VendorTypes.kindOf(cell.type()) == Kind.COOKIE;
     }
 
-    private String objection(Cell value, List<Sighting> rivals) {
+    private String objection(Crowd crowd) {
+        var value = new LinkedId(Person.typeOf(crowd.identifier()), crowd.identifier());
+        List<Sighting> rivals = crowd.people();
         String lines = rivals.stream()
                 .limit(LINES_SHOWN)
                 .map(rival -> Long.toString(rival.line()))
@@ -158,7 +129,7 @@ final class SharedValues implements FileCheck {
                         value.value(),
                         lines,
                         rivals.size() > LINES_SHOWN ? " and more" : "",
-                        rivals.getFirst().type(),
+                        rivals.getFirst().personType(),
                         fields.remedy(value.type(), '"'));
     }
 }

@@ -313,7 +313,9 @@ class SameVerdictTest {
         LoginSample.Known known =
                 (ids, _) -> ids.stream().map(SameVerdictTest::profileOf).toList();
         return FileCheck.run(
-                List.of(new AllChecks("shop", fields, known, () -> true, false, () -> wasPartial = true)), rows);
+                List.of(new AllChecks(
+                        "shop", fields, new Sightings(), known, () -> true, false, () -> wasPartial = true)),
+                rows);
     }
 
     private static Optional<Profile> profileOf(String id) {

@@ -167,6 +167,15 @@ class SharedValuesTest {
     }
 
     @Test
+    void findsAModelWhoseRowsLieFarApartAmongManyDevices() throws IOException {
+        IntFunction<String> device = i -> i % 210_000 == 0 ? "Gigaset-GS5" : "dev-" + i;
+        assertThat(objections("login,device/" + rows(840_001, i -> "u" + i + "," + device.apply(i))))
+                .singleElement()
+                .asString()
+                .contains("\"Gigaset-GS5\" is on lines 2, 210002, 420002, 630002, 840002");
+    }
+
+    @Test
     void standardInputCanBeReadAgain() throws IOException {
         byte[] bytes = rows(20_000, Integer::toString).getBytes(UTF_8);
         InputStream original = System.in;
@@ -190,6 +199,6 @@ class SharedValuesTest {
         var everyColumn = Set.of(file.substring(0, file.indexOf('/')).split(","));
         var choice = new ColumnChoice(Map.of(), everyColumn, Set.of(), Set.of(accepted));
         var rows = new CsvRows(text, new CsvOptions(null, choice, CsvOptions.DEFAULT.times()), Targets.SHOP);
-        return FileCheck.run(List.of(new SharedValues(rows.header())), rows);
+        return FileCheck.run(List.of(new SharedValues(rows.header(), new Sightings(new ExternalSort(1 << 20)))), rows);
     }
 }
