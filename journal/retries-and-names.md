@@ -13,34 +13,53 @@ that began after the deletion is served, whatever the clocks show: `delete`, `cr
 ## The design
 
 The catalog keeps the version at which each name was last deleted. `GET /v1/key`, which clients already ask for the
-time, gives the highest as `last_deletion`. A retry passes the number that the client had at its first attempt, and gets
-410 if the name's own is higher. A first attempt passes nothing.
+time, gives the highest as `last_deletion`. Every attempt of a call passes the number that the client had before the first,
+and gets 410 if the name's own is higher. So all attempts that act do so on one tenant, in whatever order they arrive.
 
-The client's number can be out of date, since links use a reading for 5 seconds and a node may be behind. So the 410
-says for how long the cluster has known of the deletion, by its nodes' monotonic clocks. If that is longer than the call
-has lasted by all the client's clocks, the deletion came first. The client then takes its number and goes on. Delays on the way only
-make a deletion look younger, so they never let a retry through.
+The client's number can be out of date, since links use a reading for a second and a node may be behind. The *first*
+attempt then gets the 410. No attempt of the call can have acted, so the client takes the deletion's number and begins again.
+A 410 for any later attempt is final. No clock takes part.
 
 | Cost | |
 |---|---|
-| A first attempt | A look for one query parameter |
-| A retry for many tenants | One comparison, unless some tenant has been deleted since. Then one lookup in a map for each tenant |
+| An attempt for many tenants | One comparison, unless some tenant has been deleted since. Then one lookup in a map for each tenant |
 | The catalog | A name and a number for each name that was ever deleted |
 | Administrative calls | One read fewer, which took 7 seconds for a stalled tenant |
 
-A request for many tenants is refused whole, and the answer names the tenant. The writer judges that tenant by its own
-first attempt, and sends the others again at once. Tenants share a request only if their numbers are equal, which they
-are unless a deletion lies between them. A retried `PUT` asks the control group before it creates, since its node may
+A request for many tenants is refused whole, and the answer names the tenant. The writer stops that tenant, and
+sends the others again at once. Tenants share a request only if their numbers are equal, which they
+are unless a deletion lies between them. A numbered `PUT` asks the control group before it creates, since its node may
 know of neither the tenant nor its end.
+
+## The deletion's age, which was built first
+
+At first only retries passed the number. To tell an outdated number from a later deletion, the 410 said for how long the
+control group's members had known of it, and the client compared that with the age of its call. That rested on the client's clocks.
+A suspend stops the monotonic one, so the wall clock was added. A paused virtual machine stops both, so the cluster's time was
+added, with 2 seconds of slack for slow answers. A shorter pause still let a retry pass a deletion that came after its first
+attempt. A first attempt that a proxy held back carried no number at all, and could reach the successor after its own retry had
+been served. Both now have tests that fail on that design, in both clients.
+
+The age is gone, with its message between nodes, the table of times in each catalog's copy, and both clients' `Moment`. A refused
+retry no longer needs the control group.
+
+The price is a false 410, which is explicit and hands the events back. It needs another client to remake the name in the second
+before the call, or a node that has missed the deletion, and then a first attempt that fails for another reason. Nothing without a clock
+can serve that call: if the first attempt is lost on its way, a deletion just before it and one just after it leave the same
+messages everywhere. Readings were kept for 5 seconds, and are now kept for one, which costs a client one small request a second for each node.
 
 ## Options that lost
 
 These were reasoned through, not built.
 
+- **The tenant's ID in each attempt.** A write key may not read it, a stalled tenant does not tell it, a new one has none, and a request for
+  1,000 tenants would carry 1,000. A cached ID is as outdated as a cached number.
+- **A fresh number before every batch** would leave only the node that is behind. It doubles the round trips of a writer, which has
+  one request in flight, and the requests of a caller that sends single events.
 - **The first attempt's cluster time, against dates in the catalog.** This was the plan. If the clocks go back an hour
   after a deletion, every retry for the successor gets 410 for an hour. Ignoring dates in the future only moves that to
   the calls that span the moment when the clocks pass the date again.
-- **The number alone.** A script that deletes, creates and sends within 5 seconds fails at its first 429.
+- **The number alone, on retries only.** A script that deletes, creates and sends within 5 seconds fails at its first 429.
 - **The call's age as a parameter,** compared by the node. A retry that a proxy holds for 3 seconds then looks 3 seconds
   younger, and passes a deletion. `sent_at` would correct that, but brings the wall clock back.
 - **Dating creations too.** A name changes hands only through a deletion. A recovery keeps the tenant.
@@ -52,8 +71,6 @@ The first version also dropped the read of the ID at level 2, and trusted one no
 
 ## What remains
 
-- If all members of the control group restart between a first attempt and its retry, they understate the age. If the
-  client's number is out of date too, a sound call gets 410. The review has the two histories.
 - A program that starts again makes new first attempts. So does a Kafka source, with the records that it had not committed.
 
 ## Keys

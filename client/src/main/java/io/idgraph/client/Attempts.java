@@ -1,20 +1,16 @@
 package io.idgraph.client;
 
-import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** What the attempts at one change, or at a writer's events, leave to the next. One thread at a time may use it. */
+/**
+ * What the attempts at one change, or at a writer's events, leave to the next. Each names the same last deletion, so all
+ * that act do so on the same tenant. One thread at a time may use it.
+ */
 final class Attempts {
-    /** @param lastDeletion the number of a deletion that came before it, as did all with lower ones */
-    private record First(Moment at, long lastDeletion) {}
-
-    /** The cluster's last deletion, as a node lately told it along with its time. */
-    record Heard(long lastDeletion, OptionalLong clusterLead) {}
-
-    private @Nullable First first;
+    private @Nullable Long lastDeletion;
+    private int made;
     private @Nullable IdgraphException doubt;
     private @Nullable String requestId;
 
@@ -22,56 +18,47 @@ final class Attempts {
     static Attempts shared(List<Attempts> parts) {
         Attempts shared = new Attempts();
         for (Attempts part : parts) {
-            if (part.first != null
-                    && (shared.first == null
-                            || part.first
-                                    .at()
-                                    .monotonic()
-                                    .isBefore(shared.first.at().monotonic()))) {
-                shared.first = part.first;
-            }
+            shared.lastDeletion = part.lastDeletion;
+            shared.made = Math.max(shared.made, part.made);
         }
         return shared;
     }
 
     /** Takes over what a shared request has found out. */
     void learnFrom(Attempts shared) {
-        if (shared.first != null) {
-            first = new First(first == null ? shared.first.at() : first.at(), shared.first.lastDeletion());
-        }
+        lastDeletion = shared.lastDeletion;
+        made = shared.made;
         doubt = shared.doubt == null ? doubt : shared.doubt;
     }
 
     /** Null before the first attempt, and if the cluster does not number its deletions. */
     @Nullable
     Long lastDeletion() {
-        return first == null ? null : first.lastDeletion();
+        return lastDeletion;
     }
 
     /** The request for an attempt that begins now. */
-    Request next(Request request, @Nullable Heard heard) {
-        Long before = lastDeletion();
-        if (first == null && heard != null) {
-            first = new First(Moment.ago(Duration.ZERO, heard.clusterLead()), heard.lastDeletion());
+    Request next(Request request, @Nullable Long deletionHeard) {
+        made++;
+        if (lastDeletion == null && deletionHeard != null) {
+            lastDeletion = deletionHeard;
             requestId = request.createsKey() ? UUID.randomUUID().toString() : null;
         }
         Request named = requestId == null ? request : request.withFieldIfAbsent("request_id", requestId);
-        return request.changesTenantsByName() ? named.with("last_deletion", before) : named;
+        return request.changesTenantsByName() ? named.with("last_deletion", lastDeletion) : named;
     }
 
     /**
-     * What the client had heard may have been out of date. Says whether the failure is only about a deletion that came before the
-     * first attempt, which the next will then pass.
+     * Whether the first attempt was refused for a deletion that the client had not heard of. That deletion came before any
+     * attempt could act, so the next is a first one again.
      */
-    boolean passEarlierDeletion(IdgraphException failure) {
+    boolean startOverAfter(IdgraphException failure) {
         IdgraphException.Deletion deletion = failure.deletion();
-        if (first == null
-                || deletion == null
-                || deletion.number() <= first.lastDeletion()
-                || !deletion.knownSince().isSurelyBefore(first.at())) {
+        if (made != 1 || deletion == null || lastDeletion == null || deletion.number() <= lastDeletion) {
             return false;
         }
-        first = new First(first.at(), deletion.number());
+        lastDeletion = deletion.number();
+        made = 0;
         return true;
     }
 

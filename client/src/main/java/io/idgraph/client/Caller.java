@@ -42,12 +42,12 @@ final class Caller {
 
     private final AtomicReference<Deadline> lastExpiry = new AtomicReference<>(Deadline.in(Duration.ZERO));
 
-    private volatile Attempts.@Nullable Heard lastDeletionHeard;
+    private volatile @Nullable Long lastDeletionHeard;
 
     /** One call, from its first attempt to its last. */
     private final class Progress {
         final Attempts attempts;
-        private final Attempts.@Nullable Heard heardAtStart = lastDeletionHeard;
+        private final @Nullable Long heardAtStart = lastDeletionHeard;
 
         /** Until when one of them may still take effect. */
         Deadline doubtEnd = Deadline.now();
@@ -58,7 +58,7 @@ final class Caller {
 
         /** A node that has yet to hear of the finalized upgrade tells no number, but takes one. */
         Request next(Request request) {
-            Attempts.Heard heard = lastDeletionHeard;
+            Long heard = lastDeletionHeard;
             return attempts.next(request, heard == null ? heardAtStart : heard);
         }
     }
@@ -151,7 +151,8 @@ final class Caller {
                 router.servedInPlaceOf(node, blamed);
                 return Objects.requireNonNull(answer.body());
             }
-            if (attempts.passEarlierDeletion(failure)) {
+            if (attempts.startOverAfter(failure)) {
+                lastDeletionHeard = attempts.lastDeletion();
                 continue;
             }
             if (endsCall.test(failure)) {

@@ -244,11 +244,7 @@ final class Http {
     private static IdgraphException.@Nullable Deletion deletionIn(JsonNode error) {
         return error.has("deletion")
                 ? new IdgraphException.Deletion(
-                        error.path("tenant").asText(),
-                        error.path("deletion").asLong(),
-                        Moment.ago(
-                                Duration.ofMillis(error.path("deletion_age_ms").asLong()),
-                                Moment.leadOf(NodeTime.numberIn(error, "now"))))
+                        error.path("tenant").asText(), error.path("deletion").asLong())
                 : null;
     }
 }

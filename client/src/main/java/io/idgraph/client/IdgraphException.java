@@ -27,8 +27,8 @@ public final class IdgraphException extends RuntimeException {
     private final transient @Nullable Deletion deletion;
     private boolean lacksRoom;
 
-    /** The deletion that keeps a retry from a name. It was made by {@code knownSince} at the latest. */
-    record Deletion(String tenant, long number, Moment knownSince) {}
+    /** The deletion that keeps an attempt from a name. */
+    record Deletion(String tenant, long number) {}
 
     IdgraphException(int status, String code, String message, @Nullable Throwable cause) {
         this(status, code, message, cause, NO_POSITION, null);

@@ -8,8 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The times that nodes have lately told, so that dating a batch of links takes no round trip. Thread-safe. */
 final class NodeClocks {
-    /** Short, since links fail while their dates are too old, as after a jump of either clock. */
-    private static final Duration KEPT = Duration.ofSeconds(5);
+    /** Short, since links fail while their dates are too old, and retries if they name an outdated deletion. */
+    private static final Duration KEPT = Duration.ofSeconds(1);
 
     private record Reading(OptionalLong millis, Deadline end) {}
 

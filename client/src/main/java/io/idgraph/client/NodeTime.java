@@ -21,12 +21,12 @@ record NodeTime(URI node, OptionalLong millis) {
     }
 
     /** A cluster numbers its deletions once its upgrade from 0.5.1 is finalized. */
-    static Attempts.@Nullable Heard lastDeletionIn(byte[] answer) {
+    static @Nullable Long lastDeletionIn(byte[] answer) {
         OptionalLong number = numberIn(Json.read(answer, JsonNode.class), "last_deletion");
-        return number.isEmpty() ? null : new Attempts.Heard(number.getAsLong(), Moment.leadOf(millisIn(answer)));
+        return number.isEmpty() ? null : number.getAsLong();
     }
 
-    static OptionalLong numberIn(JsonNode answer, String field) {
+    private static OptionalLong numberIn(JsonNode answer, String field) {
         JsonNode number = answer.get(field);
         return number == null ? OptionalLong.empty() : OptionalLong.of(number.asLong());
     }

@@ -177,8 +177,7 @@ final class WriteScheduler {
             backlog.attempted(part.events().size(), 0, attempts);
             if (failure instanceof IdgraphException refusal
                     && refusal.deletion() != null
-                    && (!refusal.deletion().tenant().equals(backlog.tenant)
-                            || backlog.attempts().passEarlierDeletion(refusal))) {
+                    && !refusal.deletion().tenant().equals(backlog.tenant)) {
                 queue(backlog);
             } else {
                 giveUp(backlog, failure);

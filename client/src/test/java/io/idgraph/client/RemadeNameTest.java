@@ -18,8 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("long")
 class RemadeNameTest {
     private static final String NUMBERED = "{'last_deletion':5}";
-    private static final String DELETED =
-            "{\"error\":\"tenant_deleted\",\"tenant\":\"shop\",\"deletion\":9,\"deletion_age_ms\":0}";
+    private static final String DELETED = "{\"error\":\"tenant_deleted\",\"tenant\":\"shop\",\"deletion\":9}";
 
     @AutoClose
     private final FakeNode node = new FakeNode();

@@ -300,11 +300,6 @@ public final class Control {
                         clock.reading(new ByteWriter().varint(copy.catalog().version())));
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
             case CONFIRM -> CompletableFuture.completedFuture(lease.answer(knownVersion));
-            case DELETION_AGE ->
-                CompletableFuture.completedFuture(Update.write(
-                                copy.catalog(),
-                                Math.min(knownVersion, copy.catalog().version()))
-                        .varint(copy.millisSinceDeletion(in.varint())));
             case PIECE -> CompletableFuture.completedFuture(link.piece(copy.catalog(), knownVersion, in));
             case LEADERS_PIECE ->
                 CompletableFuture.completedFuture(link.piece(requireLeading().catalog(), knownVersion, in));

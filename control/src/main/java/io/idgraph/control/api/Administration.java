@@ -31,12 +31,6 @@ public interface Administration {
     /** The same for the tenants of one name, or 0. */
     long cachedLastDeletionOf(String name);
 
-    /**
-     * The longest that this node or a member of the control group has known of that deletion, by clocks that are never set.
-     * Fails unless most members answer.
-     */
-    CompletableFuture<Long> millisSinceDeletion(long number);
-
     /** Text that no call gives out, and that differs in every other cluster, and after a restore or a loss of this one's catalog. */
     CompletableFuture<String> keySalt();
 

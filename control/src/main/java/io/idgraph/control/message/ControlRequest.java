@@ -45,9 +45,7 @@ public enum ControlRequest {
     DECOMMISSION,
     VIEW,
     /** To any node, from level 3: whether it has a vote on the caller's copy being current, and the age of its own lease. */
-    CONFIRM,
-    /** To any node, from level 3: for how long it has known of the deletion named. */
-    DELETION_AGE;
+    CONFIRM;
 
     public Method method() {
         return switch (this) {

@@ -15,9 +15,6 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -34,9 +31,6 @@ public final class CatalogCopy {
     private final CatalogFile file;
     private final PacedJob saves;
     private final long activeAtStart;
-
-    /** By a deletion's version, when this copy came to have it and all earlier ones. */
-    private final NavigableMap<Long, Long> deletionsKnownAt = new TreeMap<>();
 
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
@@ -67,7 +61,6 @@ public final class CatalogCopy {
 
         outsider = lacksSelf();
         saves = new PacedJob(platform.loop(), () -> SAVE_REST_MILLIS, this::writeFile);
-        noteDeletions();
         learnAllAddresses();
     }
 
@@ -197,23 +190,12 @@ public final class CatalogCopy {
             }
         }
         if (catalog.version() != before) {
-            noteDeletions();
             levelListener.accept(catalog.level());
 
             outsider = lacksSelf();
             edits++;
         }
         Futures.detach(save());
-    }
-
-    /** For how long this copy has had the deletion with this version, which is no younger than that. */
-    public long millisSinceDeletion(long version) {
-        Map.Entry<Long, Long> known = deletionsKnownAt.ceilingEntry(version);
-        return known == null ? 0 : loop.millis() - known.getValue();
-    }
-
-    private void noteDeletions() {
-        deletionsKnownAt.putIfAbsent(catalog.deleted().lastVersion(), loop.millis());
     }
 
     boolean isSaved() {

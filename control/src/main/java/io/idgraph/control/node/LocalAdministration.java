@@ -27,7 +27,6 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -49,9 +48,6 @@ public final class LocalAdministration implements Administration {
 
     /** Well within the time for which a survey lets nodes be given orders. */
     private static final long LIFT_MILLIS = 1_000;
-
-    /** How long a silent member holds up the answer about a deletion's age. */
-    private static final long AGE_MILLIS = 1_000;
 
     private static final long VIEW_MILLIS = 2_500;
     private static final long VIEW_KEPT_MILLIS_PER_NODE = 5;
@@ -141,26 +137,6 @@ public final class LocalAdministration implements Administration {
     @Override
     public long cachedLastDeletionOf(String name) {
         return copy.catalog().deleted().lastVersionOf(name);
-    }
-
-    @Override
-    public CompletableFuture<Long> millisSinceDeletion(long number) {
-        long millis = Math.clamp(deadline() - ANSWER_MILLIS - loop.millis(), 1, AGE_MILLIS);
-        List<String> members = directory.nodesOf(ShardEntry.CONTROL_GROUP);
-        List<Long> knownAt = new ArrayList<>();
-        return Futures.allEnded(members.stream()
-                        .map(member -> link.askPeer(
-                                        member, ControlRequest.DELETION_AGE, out -> out.varint(number), millis)
-                                .thenAccept(reply -> knownAt.add(loop.millis() - reply.varint())))
-                        .toList())
-                .thenApply(_ -> {
-                    if (2 * knownAt.size() <= members.size()) {
-                        throw new ServiceException(
-                                Failure.UNAVAILABLE,
-                                "too few nodes answer to tell whether the tenant was deleted before this call began");
-                    }
-                    return Math.max(copy.millisSinceDeletion(number), loop.millis() - Collections.min(knownAt));
-                });
     }
 
     @Override

@@ -226,7 +226,7 @@ public final class Api implements Application {
                 call.rank(),
                 hasKey ? route.kind().work : Work.OTHER,
                 maxBodyBytes,
-                () -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, health, () -> serve(route, call))));
+                () -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, () -> serve(route, call))));
     }
 
     /** What a read has found after a wait may date from after its key's revocation. */

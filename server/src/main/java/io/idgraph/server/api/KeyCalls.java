@@ -130,7 +130,7 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
             if (health.sureMillis().isEmpty()) {
                 json.writeBooleanField("now_unconfirmed", true);
             }
-            writeTimeIfAgreed(json, health);
+            writeTimeIfAgreed(json);
             Long lastDeletion = tenants.administration().cachedLastDeletion();
             if (lastDeletion != null) {
                 json.writeNumberField(MeantTenant.LAST_DELETION, lastDeletion);
@@ -139,7 +139,7 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
     }
 
     /** An operator must be able to revoke keys and accept losses while the clocks disagree. */
-    static void writeTimeIfAgreed(JsonGenerator json, NodeHealth health) throws IOException {
+    private void writeTimeIfAgreed(JsonGenerator json) throws IOException {
         long now;
         try {
             now = health.nowMillis();

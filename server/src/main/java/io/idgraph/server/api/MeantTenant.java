@@ -1,54 +1,33 @@
 package io.idgraph.server.api;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
-import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.HttpError;
-import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
-import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a call from a later tenant with the same name. A call says which one it means by {@code tenant_id}, or by coming
- * with one of that tenant's keys. A retry means whichever its first attempt could reach, and says so by {@code last_deletion}.
+ * with one of that tenant's keys. By {@code last_deletion}, all attempts of a call mean whichever the first could reach.
  */
 record MeantTenant(IdentityService service, Administration administration) {
     static final String PARAMETER = "tenant_id";
     static final String LAST_DELETION = "last_deletion";
 
-    private record LaterDeletion(String name, long number) implements JsonFields {
-        @Override
-        public void write(JsonGenerator json) throws IOException {
-            json.writeStringField("tenant", name);
-            json.writeNumberField("deletion", number);
-        }
-    }
-
     static boolean isStatedBy(Call call) {
         return call.text(PARAMETER) != null;
     }
 
-    static boolean isRetry(Call call) {
+    static boolean namesDeletion(Call call) {
         return call.text(LAST_DELETION) != null;
     }
 
     /** Goes on unless the call states a tenant that does not have the name. This node may be the one that is behind. */
-    CompletableFuture<Response> ifItStands(Call call, NodeHealth health, Supplier<CompletableFuture<Response>> next) {
-        return isRetry(call)
-                ? Futures.attempt(() -> ifItStands(call, next))
-                        .exceptionallyCompose(thrown -> failWithAge(call, health, thrown))
-                : ifItStands(call, next);
-    }
-
-    private CompletableFuture<Response> ifItStands(Call call, Supplier<CompletableFuture<Response>> next) {
+    CompletableFuture<Response> ifItStands(Call call, Supplier<CompletableFuture<Response>> next) {
         if (call.knownTenant() != null) {
             requireNoLaterDeletion(call, call.tenant());
         }
@@ -74,38 +53,22 @@ record MeantTenant(IdentityService service, Administration administration) {
         return found;
     }
 
-    /** Whether a retry may be kept from any name at all. Any thread. */
+    /** Whether the call may be kept from any name at all. Any thread. */
     boolean followsAnyDeletion(Call call) {
-        return isRetry(call)
+        return namesDeletion(call)
                 && Objects.requireNonNullElse(administration.cachedLastDeletion(), 0L)
                         > call.number(LAST_DELETION, 0, 0);
     }
 
     /** Call it after finding the name's tenant, since only then must this node know of its predecessor's end. Any thread. */
     void requireNoLaterDeletion(Call call, String name) {
-        long last = isRetry(call) ? administration.cachedLastDeletionOf(name) : 0;
+        long last = namesDeletion(call) ? administration.cachedLastDeletionOf(name) : 0;
         if (last > 0 && last > call.number(LAST_DELETION, 0, 0)) {
-            throw deleted(name).with(new LaterDeletion(name, last));
+            throw deleted(name).with(json -> {
+                json.writeStringField("tenant", name);
+                json.writeNumberField("deletion", last);
+            });
         }
-    }
-
-    /**
-     * The age lets a client tell that its number was merely out of date, and the time that its own clocks have stood still.
-     * This node alone may have restarted, or heard late.
-     */
-    private CompletableFuture<Response> failWithAge(Call call, NodeHealth health, Throwable thrown) {
-        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-        if (!(cause instanceof HttpError error && error.details() instanceof LaterDeletion later)) {
-            return CompletableFuture.failedFuture(thrown);
-        }
-        return call.inTime(limit -> administration.within(limit).millisSinceDeletion(later.number()))
-                .thenApply(age -> {
-                    throw deleted(later.name()).with(json -> {
-                        later.write(json);
-                        json.writeNumberField("deletion_age_ms", age);
-                        KeyCalls.writeTimeIfAgreed(json, health);
-                    });
-                });
     }
 
     /** A deletion revokes the keys before it frees the name, so a key that still stands is that of whatever was found. */

@@ -75,18 +75,18 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
                                                         starts)))));
         return (mayCreate
                         ? call.inTime(limit ->
-                                put.apply(tenants.service().within(limit), it -> putOrRepeat(it, call, change)))
+                                put.apply(tenants.service().within(limit), it -> putUnlessDeleted(it, call, change)))
                         : tenants.onLoop(
                                 call, (service, tenant) -> put.apply(service, it -> it.changePolicy(tenant, change))))
                 .thenApply(Supplier::get);
     }
 
     /**
-     * A retry makes a tenant only if the control group confirms that none of that name has been deleted since its first attempt.
+     * A call that names the last deletion makes a tenant only if the control group confirms that none of that name has been deleted since.
      * Without the control group it can still change a policy.
      */
-    private CompletableFuture<TenantInfo> putOrRepeat(IdentityService service, Call call, PolicyChange change) {
-        if (!MeantTenant.isRetry(call)) {
+    private CompletableFuture<TenantInfo> putUnlessDeleted(IdentityService service, Call call, PolicyChange change) {
+        if (!MeantTenant.namesDeletion(call)) {
             return service.putTenant(call.tenant(), change);
         }
         long millis = Math.min(CONTROL_WAIT_MILLIS, call.limit().millisLeft() / 2);

@@ -63,10 +63,6 @@ public final class HttpError extends RuntimeException {
         return this;
     }
 
-    public JsonFields details() {
-        return details;
-    }
-
     public int status() {
         return status;
     }

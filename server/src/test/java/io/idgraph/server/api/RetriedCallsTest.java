@@ -131,7 +131,7 @@ class RetriedCallsTest {
         assertIsUntouched(path);
     }
 
-    /** To the client, the node's clocks have run on for a minute that its own have not. */
+    /** Whatever clocks a node may report, they have run on for 1.5 seconds that the client's have not. */
     @ParameterizedTest
     @MethodSource("changes")
     void andOneWhoseMachineStoodStillMeanwhile(BiConsumer<IdgraphClient, String> change) {
@@ -140,9 +140,8 @@ class RetriedCallsTest {
             // A node that has yet to find the successor answers a request for many tenants with "retry".
             cluster.adminOfEachNode().forEach(each -> each.get(path).ok());
             var gone = (ObjectNode) node.get().fails(410, "tenant_deleted");
-            for (String field : List.of("deletion_age_ms", "now")) {
-                gone.put(field, gone.required(field).asLong() + 60_000);
-            }
+            gone.put("deletion_age_ms", 1_500 + gone.path("deletion_age_ms").asLong());
+            gone.put("now", 1_500 + admin.get("/v1/key").ok().get("now").asLong());
             return new TestClient.Reply(410, null, gone.toString());
         });
 
@@ -156,9 +155,30 @@ class RetriedCallsTest {
         String before = admin.get("/v1/key").body();
         ownKey = _ -> before.replace("\"now\"", "\"then\"");
         remake(path);
+        cluster.adminOfEachNode().forEach(each -> each.get(path).ok());
+        script.add(Supplier::get);
         loseAnswerAnd(() -> {});
 
         change.accept(client, nameOf(path));
+
+        assertThat(script).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("changes")
+    void aFirstAttemptThatArrivesAfterItsRetrySparesTheSuccessor(BiConsumer<IdgraphClient, String> change) {
+        var heldUp = new CompletableFuture<Supplier<TestClient.Reply>>();
+        script.add(node -> {
+            heldUp.complete(node);
+            return LOST;
+        });
+        change.accept(client, nameOf(path));
+        remake(path);
+        cluster.adminOfEachNode().forEach(each -> each.get(path).ok());
+
+        heldUp.join().get().fails(410, "tenant_deleted");
+
+        assertIsUntouched(path);
     }
 
     @ParameterizedTest
