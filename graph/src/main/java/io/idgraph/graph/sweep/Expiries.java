@@ -42,6 +42,12 @@ final class Expiries {
         }
     }
 
+    /** An event removes whatever it names that is due and of its type, and so perhaps a member of another profile. */
+    static boolean mayTakePartner(HeldPartners due) {
+        String type = typeOf(due.member());
+        return due.listed().stream().anyMatch(partner -> typeOf(partner).equals(type));
+    }
+
     /** Names them in one event, of the first one's type. */
     void add(Identifier... named) {
         makeRoom(typeOf(named[0]), named.length, USUAL_IDENTIFIERS).addAll(List.of(named));

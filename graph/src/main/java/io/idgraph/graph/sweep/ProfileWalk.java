@@ -41,6 +41,11 @@ final class ProfileWalk {
         return areSlicesDone() && amongLastGiants.key() == Keys.END;
     }
 
+    /** Whether the last page ended in the middle of a profile. */
+    boolean isWithinProfile() {
+        return (areSlicesDone() ? amongLastGiants : place).belowAge() != Long.MAX_VALUE;
+    }
+
     private boolean areSlicesDone() {
         return hasGoneRound && place.key() >= firstKey;
     }

@@ -23,28 +23,45 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One pass of expiry over a tenant, in bounded steps: it raises the horizons, walks the profiles, and then the pair
+ * One sweep of expiry over a tenant, in bounded steps: it raises the horizons, walks the profiles, and then the pair
  * table. It changes nothing itself, and the rules check each identifier again, so the tenant may change meanwhile.
- * What moves behind the walk is left to the next pass.
+ * What other writes move behind the walk is left to the next sweep. If its own entries may have done that, it walks again.
  */
 public final class SweepSearch {
     /** Every question of the pair table's walk carries them. */
     private static final int CROWDED_MAX = 1024;
 
+    /** The rules keep a few old identifiers that look due, so a walk may never come out clean. */
+    private static final int WALKS_MAX = 4;
+
+    private final Policy policy;
     private final Horizons horizons;
-    private final ProfileWalk profiles;
+    private final long firstKey;
 
     /** The due members that have too many held partners to list. The walk of the pair table finds those. */
     private final Set<Identifier> crowded = new LinkedHashSet<>();
+
+    private ProfileWalk profiles;
+    private int walks = 1;
+
+    /** Whether an entry may have split a profile with due members that it did not name. A piece can get any key. */
+    private boolean mayHaveMissed;
 
     private boolean hasRaisedHorizons;
     private long pairKey;
 
     /** @param firstKey where the walk of the profiles starts, and ends after going round */
     public SweepSearch(Policy policy, Horizons horizons, long firstKey) {
+        this.policy = policy;
         this.horizons = horizons;
-        profiles = new ProfileWalk(policy, horizons, firstKey);
-        profiles.endWithGiants();
+        this.firstKey = firstKey;
+        profiles = newWalk();
+    }
+
+    private ProfileWalk newWalk() {
+        var walk = new ProfileWalk(policy, horizons, firstKey);
+        walk.endWithGiants();
+        return walk;
     }
 
     /** Entries after which no link without a usable time can bring an identifier of these types. They remove nothing. */
@@ -89,8 +106,11 @@ public final class SweepSearch {
         return horizons.isEmpty() || (profiles.isOver() && pairKey == Keys.END);
     }
 
-    /** From 0 to 1. The pair table is taken to be a small part of the whole. */
+    /** From 0 to 1. The pair table is taken to be a small part of the whole, and later walks find next to nothing. */
     public double progress() {
+        if (walks > 1) {
+            return 1;
+        }
         return profiles.isOver() ? 0.9 + 0.1 * pairKey / Keys.END : 0.9 * profiles.progress();
     }
 
@@ -112,8 +132,10 @@ public final class SweepSearch {
 
     private EventBatch expire(List<List<HeldPartners>> byProfile) {
         Expiries expiries = new Expiries(horizons);
+        mayHaveMissed |= profiles.isWithinProfile();
         for (List<HeldPartners> due : byProfile) {
             expiries.addProfile(due);
+            mayHaveMissed |= due.stream().anyMatch(Expiries::mayTakePartner);
             due.stream()
                     .filter(each -> each.pages() > 0 || each.hasUnlisted())
                     .forEach(each -> crowded.add(each.member()));
@@ -129,11 +151,17 @@ public final class SweepSearch {
                 boolean byFirst = crowded.contains(pair.a()) || (!crowded.contains(pair.b()) && expires(pair.a()));
                 expiries.add(byFirst ? pair.a() : pair.b(), byFirst ? pair.b() : pair.a());
             }
+            mayHaveMissed |= !profiles.isOver() && !page.pairs().isEmpty();
             pairKey = page.nextKey();
             if (pairKey == Keys.END) {
                 // The last held pair of one may have gone with its other end.
                 crowded.forEach(member -> expiries.add(member));
                 crowded.clear();
+                if (profiles.isOver() && mayHaveMissed && walks < WALKS_MAX) {
+                    walks++;
+                    mayHaveMissed = false;
+                    profiles = newWalk();
+                }
                 pairKey = profiles.isOver() ? Keys.END : 0;
             }
             return expiries.build();

@@ -85,6 +85,24 @@ class ExpiryTest {
         assertThat(tenant.home.counts()).isEqualTo(new Counts(50, 50, 0));
     }
 
+    /** The blocked account's entry names its held partners. They are due too, so they go, and their chain falls apart. */
+    @Test
+    void aProfileThatTheSweepItselfSplitsBeforeReachingItIsSwept() {
+        expireAfter(Map.of("account", 2));
+        for (int chain = 0; chain < 3000; chain++) {
+            String prefix = "account:" + chain + "-";
+            tenant.apply(event(Op.BLOCK, "b", START, prefix + "blocked"));
+            for (int i = 0; i < 4; i++) {
+                tenant.apply(link(START, prefix + i, prefix + (i + 1)));
+            }
+            tenant.apply(link(START, prefix + "blocked", prefix + 2));
+        }
+
+        tenant.sweep(START + 3 * DAY);
+
+        assertThat(tenant.home.counts()).isEqualTo(new Counts(0, 0, 0));
+    }
+
     /** The earlier editions listed no partner of so large a hub, and the present one files them in pages. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
