@@ -45,7 +45,8 @@ final class FieldOptions {
             paramLabel = "MIX",
             description =
                     "plain (the default): links of cookies and logins. varied: also emails, national phone numbers,"
-                            + " unlinks, holds, one very busy cookie, and long visits. Give the backfill the same.")
+                            + " unlinks, holds, one very busy cookie, and long visits. real: visits of uneven"
+                            + " length, lone cookies, and emails and phones as people type them. Give the backfill the same.")
     private FieldTraffic.Mix mix = FieldTraffic.Mix.PLAIN;
 
     @Option(
@@ -184,7 +185,7 @@ final class FieldOptions {
     private void dump(Population population, FieldLoad load, int round, Path file) throws IOException {
         FieldLoad.Schedule schedule = load.schedule();
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
-            var people = new KnownVisitors(population);
+            var people = new KnownVisitors(population, mix);
             for (long batch = schedule.driver(); round == 0 && batch < people.size(); batch += schedule.drivers()) {
                 out.write(people.batch(batch).events());
             }

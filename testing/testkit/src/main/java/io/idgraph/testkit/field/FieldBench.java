@@ -76,12 +76,12 @@ public final class FieldBench {
         Workers.forEach(IntStream.range(0, tenants.size()).boxed().toList(), CALLS_AT_ONCE, rank -> {
             Tenant tenant = tenants.get(rank);
             int slices = (int) Math.ceil(SLICES_PER_NODE * tenant.people() / peoplePerNode);
-            if (mix == FieldTraffic.Mix.VARIED) {
+            if (mix != FieldTraffic.Mix.PLAIN) {
                 api.require(Request.phoneRegion(tenant.name(), Visitor.PHONE_REGION));
             }
             api.require(Request.partitions(tenant.name(), rank < spread ? Math.max(SLICES_PER_NODE, slices) : 1));
         });
-        var people = new KnownVisitors(population);
+        var people = new KnownVisitors(population, mix);
         var sent = new Measurement();
         var share = new Load(people, BatchOrder.counting(driver, people.size(), drivers), 0, 0, Load.NO_LIMIT);
         new Driver(api, new Driver.Settings(CALLS_AT_ONCE, true, false), Observer.NONE).run(share, sent);

@@ -36,7 +36,13 @@ public final class FieldTraffic {
          * Visits last 15 times as long. Of 100 that sign in, 20 also name an email, 10 a national phone number, one has a
          * guest sign in later, and one is retracted. One robot sends a tenth of all events.
          */
-        VARIED(300_000);
+        VARIED(300_000),
+        /**
+         * Visits of very uneven length, which last five times as long. Three in ten stay anonymous, and a fifth of the others'
+         * events name only the cookie. Of 100 that sign in, 25 do so midway, 35 name an email and 10 of those a phone, spelt
+         * as people type them. The backfill has those too, and each person's events lie apart in it.
+         */
+        REAL(100_000);
 
         private final int visitsAtOnce;
 
@@ -80,7 +86,8 @@ public final class FieldTraffic {
 
     public Event nextEvent() {
         Visit visit = isRobots(eventDice) ? robot : nextVisit();
-        Visit.Step step = visit.nextStep();
+        Visit.Step next = visit.nextStep();
+        Visit.Step step = mix == Mix.REAL && RealVisits.namesCookieAlone(eventDice) ? Visit.Step.ANONYMOUS : next;
         return new Event(visit, step, visit.visitor().event(++ts, step));
     }
 
@@ -91,8 +98,8 @@ public final class FieldTraffic {
     private Visit nextVisit() {
         int slot = eventDice.nextInt(visits.length());
         Visit visit = visits.get(slot);
-        if (visit == null || eventDice.nextInt(EVENTS_PER_VISIT) == 0 || visit.isOver()) {
-            visit = newVisit();
+        if (visit == null || (mix != Mix.REAL && eventDice.nextInt(EVENTS_PER_VISIT) == 0) || visit.isOver()) {
+            visit = newVisit(visit == null);
             visits.set(slot, visit);
         }
         return visit;
@@ -126,10 +133,13 @@ public final class FieldTraffic {
         }
     }
 
-    private Visit newVisit() {
+    private Visit newVisit(boolean isFirst) {
         Visitor known = KnownVisitors.any(population, eventDice);
         long person = eventDice.nextInt(100) < NEWCOMER_PERCENT ? eventDice.nextLong() : known.person();
         var visitor = new Visitor(known.tenant(), person, eventDice.nextLong());
+        if (mix == Mix.REAL) {
+            return RealVisits.draw(visitor, isFirst, eventDice);
+        }
         int dice = eventDice.nextInt(100);
         if (dice < ANONYMOUS_PERCENT) {
             return new Visit(visitor, Visit.Kind.ANONYMOUS, 0);

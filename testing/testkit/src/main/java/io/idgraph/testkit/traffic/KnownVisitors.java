@@ -9,18 +9,29 @@ import java.util.SplittableRandom;
 public final class KnownVisitors implements Traffic {
     public static final int BROWSERS_EACH = 4;
 
-    private static final int PEOPLE_PER_BATCH = 125;
+    private static final int EVENTS_PER_BATCH = 500;
 
-    private record Slice(Tenant tenant, int first, int end) {}
+    private record Slice(Tenant tenant, int first, int end, int firstBrowser, int endBrowser) {}
 
     private final Population population;
+    private final boolean isReal;
     private final List<Slice> slices = new ArrayList<>();
 
-    public KnownVisitors(Population population) {
+    public KnownVisitors(Population population, FieldTraffic.Mix mix) {
         this.population = population;
+        isReal = mix == FieldTraffic.Mix.REAL;
+        int browsersAtOnce = isReal ? 1 : BROWSERS_EACH;
+        int people = EVENTS_PER_BATCH / browsersAtOnce;
         for (Tenant tenant : population.tenants()) {
-            for (int first = 0; first < tenant.people(); first += PEOPLE_PER_BATCH) {
-                slices.add(new Slice(tenant, first, Math.min(tenant.people(), first + PEOPLE_PER_BATCH)));
+            for (int first = 0; first < tenant.people(); first += people) {
+                for (int browser = 0; browser < BROWSERS_EACH; browser += browsersAtOnce) {
+                    slices.add(new Slice(
+                            tenant,
+                            first,
+                            Math.min(tenant.people(), first + people),
+                            browser,
+                            browser + browsersAtOnce));
+                }
             }
         }
     }
@@ -41,12 +52,13 @@ public final class KnownVisitors implements Traffic {
         Slice slice = slices.get(Scramble.shuffle((int) number, slices.size()));
         var lines = new ByteArrayOutputStream();
         for (int person = slice.first(); person < slice.end(); person++) {
-            for (int browser = 0; browser < BROWSERS_EACH; browser++) {
-                lines.writeBytes(
-                        Visitor.known(slice.tenant(), person, browser).event(Backfill.FIRST_TS, Visit.Step.LOGIN));
+            for (int browser = slice.firstBrowser(); browser < slice.endBrowser(); browser++) {
+                Visitor visitor = Visitor.known(slice.tenant(), person, browser);
+                lines.writeBytes(visitor.event(
+                        Backfill.FIRST_TS, isReal ? RealVisits.stepOfBackfill(visitor) : Visit.Step.LOGIN));
             }
         }
-        int events = (slice.end() - slice.first()) * BROWSERS_EACH;
+        int events = (slice.end() - slice.first()) * (slice.endBrowser() - slice.firstBrowser());
         return new Batch(slice.tenant().name(), lines.toByteArray(), events, List.of());
     }
 

@@ -47,6 +47,15 @@ final class Text {
         return this;
     }
 
+    int length() {
+        return length;
+    }
+
+    Text capitalise(int at) {
+        buffer[at] = (byte) Character.toUpperCase(buffer[at]);
+        return this;
+    }
+
     byte[] toBytes() {
         return Arrays.copyOf(buffer, length);
     }

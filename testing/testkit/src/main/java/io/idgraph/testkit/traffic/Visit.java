@@ -27,19 +27,31 @@ public final class Visit {
         LOGIN,
         LOGIN_AND_EMAIL,
         LOGIN_AND_PHONE,
+        /** This and the next are spelt in the person's own way. */
+        TYPED_EMAIL,
+        TYPED_EMAIL_AND_PHONE,
         GUEST,
         UNLINK
     }
 
     private final Visitor visitor;
     private final Kind kind;
+    private final boolean types;
     private int eventsBeforeSignIn;
+    private long eventsLeft;
     private volatile long savedAt = NEVER;
     private volatile long linkedAt = NEVER;
     private volatile long unlinkedAt = NEVER;
-    private volatile boolean isOver;
+    private volatile boolean isRetracted;
 
     Visit(Visitor visitor, Kind kind, int eventsBeforeSignIn) {
+        this(visitor, kind, eventsBeforeSignIn, NEVER, false);
+    }
+
+    /** @param types whether the person's email and phone come as typed into a form */
+    Visit(Visitor visitor, Kind kind, int eventsBeforeSignIn, long events, boolean types) {
+        this.types = types;
+        this.eventsLeft = events;
         this.visitor = visitor;
         this.kind = kind;
         this.eventsBeforeSignIn = eventsBeforeSignIn;
@@ -60,7 +72,7 @@ public final class Visit {
 
     /** From this position on, the cookie is with its login. */
     public long linkedAt() {
-        return isOver ? NEVER : linkedAt;
+        return isRetracted ? NEVER : linkedAt;
     }
 
     /** From this position on, the cookie is alone again. */
@@ -92,22 +104,23 @@ public final class Visit {
     }
 
     boolean isOver() {
-        return isOver;
+        return isRetracted || eventsLeft == 0;
     }
 
     Step nextStep() {
+        eventsLeft--;
         int linksSoFar = -eventsBeforeSignIn--;
         if (linksSoFar < 0) {
             return Step.ANONYMOUS;
         }
-        isOver = kind == Kind.RETRACTED && linksSoFar == LINKS_BEFORE_CHANGE;
+        isRetracted = kind == Kind.RETRACTED && linksSoFar == LINKS_BEFORE_CHANGE;
         return switch (kind) {
             case UNKNOWN, ANONYMOUS -> Step.ANONYMOUS;
             case SIGNS_IN -> Step.LOGIN;
-            case GIVES_EMAIL -> Step.LOGIN_AND_EMAIL;
-            case GIVES_PHONE -> Step.LOGIN_AND_PHONE;
+            case GIVES_EMAIL -> types ? Step.TYPED_EMAIL : Step.LOGIN_AND_EMAIL;
+            case GIVES_PHONE -> types ? Step.TYPED_EMAIL_AND_PHONE : Step.LOGIN_AND_PHONE;
             case HAS_GUEST -> linksSoFar < LINKS_BEFORE_CHANGE ? Step.LOGIN : Step.GUEST;
-            case RETRACTED -> isOver ? Step.UNLINK : Step.LOGIN;
+            case RETRACTED -> isRetracted ? Step.UNLINK : Step.LOGIN;
         };
     }
 }

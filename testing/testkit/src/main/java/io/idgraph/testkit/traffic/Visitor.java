@@ -21,6 +21,7 @@ public record Visitor(Tenant tenant, long person, long browser) {
     private static final byte[] EMAIL = Text.bytes("email:");
     private static final byte[] DOMAIN = Text.bytes("@example.com");
     private static final byte[] MOBILE = Text.bytes("phone:07");
+    private static final byte[] FROM_ABROAD = Text.bytes("phone:+44");
     private static final int TS_DIGITS = 13;
     private static final int LONG_DIGITS = 16;
     private static final int LOGIN_LONGS = 4;
@@ -73,6 +74,9 @@ public record Visitor(Tenant tenant, long person, long browser) {
             case LOGIN, UNLINK -> spellLogin(out.add(BETWEEN));
             case LOGIN_AND_EMAIL -> spellEmail(spellLogin(out.add(BETWEEN)).add(BETWEEN));
             case LOGIN_AND_PHONE -> spellPhone(spellLogin(out.add(BETWEEN)).add(BETWEEN));
+            case TYPED_EMAIL -> typeEmail(spellLogin(out.add(BETWEEN)).add(BETWEEN));
+            case TYPED_EMAIL_AND_PHONE ->
+                typePhone(typeEmail(spellLogin(out.add(BETWEEN)).add(BETWEEN)).add(BETWEEN));
             case GUEST -> new Visitor(tenant, Scramble.mix(person, browser), browser).spellLogin(out.add(BETWEEN));
         }
         return out.add(END).toBytes();
@@ -101,6 +105,38 @@ public record Visitor(Tenant tenant, long person, long browser) {
     private void spellPhone(Text out) {
         long digits = mobileDigits();
         out.add(MOBILE).decimal(digits / 1_000_000, 3).add(' ').decimal(digits, 6);
+    }
+
+    /** One person in four begins with a capital, and one ends with a space. */
+    private Text typeEmail(Text out) {
+        int mailbox = out.length() + EMAIL.length;
+        spellEmail(out);
+        return switch (habit(0)) {
+            case 0 -> out.capitalise(mailbox);
+            case 1 -> out.add(' ');
+            default -> out;
+        };
+    }
+
+    private void typePhone(Text out) {
+        long digits = mobileDigits();
+        switch (habit(1)) {
+            case 0 -> spellPhone(out);
+            case 1 -> out.add(MOBILE).decimal(digits, 9);
+            case 2 ->
+                out.add(FROM_ABROAD)
+                        .add(' ')
+                        .add('7')
+                        .decimal(digits / 1_000_000, 3)
+                        .add(' ')
+                        .decimal(digits, 6);
+            default -> out.add(FROM_ABROAD).add('7').decimal(digits, 9);
+        }
+    }
+
+    /** A number from 0 to 3 that is fixed for this person and this question. */
+    private int habit(int question) {
+        return Math.floorMod(Scramble.mix(person, LOGIN_LONGS + question), 4);
     }
 
     /** The nine that follow 07. */

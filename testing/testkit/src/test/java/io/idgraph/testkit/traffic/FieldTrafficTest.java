@@ -8,6 +8,7 @@ import io.idgraph.testkit.traffic.FieldTraffic.Event;
 import io.idgraph.testkit.traffic.FieldTraffic.Mix;
 import io.idgraph.testkit.traffic.Visit.Step;
 import java.util.Collections;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -20,8 +21,34 @@ class FieldTrafficTest {
     }
 
     @Test
-    void theVariedMixHasEveryStep() {
-        assertThat(eventsOf(Mix.VARIED).map(Event::step).distinct()).containsOnly(Step.values());
+    void theOtherMixesHaveEveryStep() {
+        assertThat(eventsOf(Mix.VARIED).map(Event::step).distinct())
+                .containsOnly(
+                        Step.ANONYMOUS,
+                        Step.LOGIN,
+                        Step.LOGIN_AND_EMAIL,
+                        Step.LOGIN_AND_PHONE,
+                        Step.GUEST,
+                        Step.UNLINK);
+        assertThat(eventsOf(Mix.REAL).map(Event::step).distinct())
+                .containsOnly(Step.ANONYMOUS, Step.LOGIN, Step.TYPED_EMAIL, Step.TYPED_EMAIL_AND_PHONE);
+    }
+
+    @Test
+    void oneEventInTenOfTheRealMixBeginsAVisitAndManyVisitsHaveNoOther() {
+        var traffic = new FieldTraffic(new Population(1, "t", 10, 1000), Mix.REAL, 1, 0);
+        var earlier = Stream.generate(traffic::nextEvent)
+                .limit(EVENTS)
+                .map(Event::visit)
+                .collect(Collectors.toSet());
+
+        var lengths = Stream.generate(traffic::nextEvent)
+                .limit(EVENTS)
+                .filter(event -> !earlier.contains(event.visit()))
+                .collect(groupingBy(Event::visit, counting()));
+
+        assertThat(lengths.size() / (double) EVENTS).isBetween(0.095, 0.11);
+        assertThat(Collections.frequency(lengths.values(), 1L)).isGreaterThan(lengths.size() * 2 / 5);
     }
 
     @Test
