@@ -29,7 +29,10 @@ public enum Feature {
     NUMBERED_DELETIONS(Levels.THIRD),
 
     /** Loops report lookups by their numbers, and homes keep how far they have counted each loop's. */
-    NUMBERED_LOOKUPS(Levels.THIRD);
+    NUMBERED_LOOKUPS(Levels.THIRD),
+
+    /** A shard's answer to a write says when the write's credit returns. */
+    SHARD_GRANTS(Levels.THIRD);
 
     private final int since;
 
