@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -32,7 +33,7 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
     private final Path directory;
     private final LocalCluster cluster;
     private final List<String> nodeOptions;
-    private final Switchboard switchboard = new Switchboard(this);
+    private Switchboard switchboard = new Switchboard(this, Duration.ZERO);
     private volatile boolean keepFiles;
 
     /** A cluster in a new directory under {@code parent}, with room for this many nodes, and none started. */
@@ -50,6 +51,12 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
     public Switchboard behindSwitchboard() {
         cluster.advertise(switchboard::addressOf);
         return switchboard;
+    }
+
+    /** Adds this round trip between any two nodes, but not for clients. Call before starting any. */
+    public void delayBy(Duration roundTrip) {
+        switchboard = new Switchboard(this, roundTrip);
+        behindSwitchboard();
     }
 
     /** Gives the nodes one, two and three loops in turn, unless their options name a number. Call before starting any. */

@@ -4,6 +4,7 @@ import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,13 @@ public final class ScratchOptions {
             description = "An option of 'idgraph node' for each of its nodes.")
     private List<String> nodeOptions = List.of();
 
+    @Option(
+            names = "--round-trip",
+            order = 113,
+            paramLabel = "MS",
+            description = "Add this round trip between its nodes, by a proxy in this process. Needs Linux.")
+    private double roundTripMillis;
+
     private List<String> defaultOption = List.of();
 
     /** The last of two options with one name counts, so the command line can override this one. */
@@ -42,11 +50,15 @@ public final class ScratchOptions {
 
     /** Runs the test and returns the exit code. A cluster that fails it is left on disk. */
     public int run(int nodes, Terminal terminal, ScratchCluster.Test test) throws IOException {
+        TrafficOptions.require(roundTripMillis >= 0, "--round-trip cannot be negative");
         try (var cluster = new ScratchCluster(
                 parent,
                 port,
                 nodes,
                 Stream.concat(defaultOption.stream(), nodeOptions.stream()).toList())) {
+            if (roundTripMillis > 0) {
+                cluster.delayBy(Duration.ofNanos(Math.round(roundTripMillis * 1e6)));
+            }
             return cluster.passes(test, terminal) ? Exit.OK : Exit.FAILED;
         }
     }

@@ -2,6 +2,7 @@ package io.idgraph.testkit.nodes;
 
 import io.idgraph.testkit.Workers;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,7 +17,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * A TCP proxy in front of each node's peer port. A cut behaves as a real one does: nothing is refused
- * or reset, bytes simply stop, and on a connection that outlives the cut they arrive late.
+ * or reset, bytes simply stop, and on a connection that outlives the cut they arrive late. It can also
+ * add a delay, since loopback hides whatever is bound by round trips.
  */
 public final class Switchboard implements AutoCloseable {
     private static final Duration POLL_WHILE_CUT = Duration.ofMillis(10);
@@ -25,11 +27,13 @@ public final class Switchboard implements AutoCloseable {
     private record Direction(int from, int to) {}
 
     private final Nodes nodes;
+    private final Duration delay;
     private final Map<Integer, ServerSocket> listeners = new ConcurrentHashMap<>();
     private final Set<Direction> cuts = ConcurrentHashMap.newKeySet();
 
-    public Switchboard(Nodes nodes) {
+    public Switchboard(Nodes nodes, Duration roundTrip) {
         this.nodes = nodes;
+        this.delay = roundTrip.dividedBy(2);
     }
 
     /** The address that a node must advertise to its peers. */
@@ -85,7 +89,9 @@ public final class Switchboard implements AutoCloseable {
     }
 
     private void forward(Socket source, Socket target, Direction direction) throws IOException {
-        try (target) {
+        try (target;
+                OutputStream out =
+                        delay.isZero() ? target.getOutputStream() : new DelayLine(target.getOutputStream(), delay)) {
             target.setTcpNoDelay(true);
             byte[] buffer = new byte[BUFFER_BYTES];
             while (true) {
@@ -96,7 +102,7 @@ public final class Switchboard implements AutoCloseable {
                 if (length < 0) {
                     return;
                 }
-                target.getOutputStream().write(buffer, 0, length);
+                out.write(buffer, 0, length);
             }
         }
     }
