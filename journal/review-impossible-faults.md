@@ -85,11 +85,11 @@ The rest of the second stands: a cut email, a cut ID that is as long as all abov
 These wrong results can happen inside the fault model, and stay in the [known issues](../docs/known-issues.md#wrong-merges-and-wrong-times).
 
 - `import` can miss a device model whose rows lie far apart in a large file. The evidence is in the file. A dry run caught a model in 24 rows that were 130,000 apart, and passed it at 210,000. It has no test.
-- Nodes whose clocks are unconfirmed [log their own time](bugs/unconfirmed-clocks-date-events.md) as `received_at`. This has no test.
-- A `revert` between two times believes such dates, unless they are out of order.
+- Nodes whose clocks are unconfirmed [log their own time](bugs/unconfirmed-clocks-date-events.md) as `received_at`. [Fixed since](bugs/unconfirmed-clock-believes-a-fast-sender.md).
+- A `revert` between two times believes such dates, unless they are out of order. [Fixed since](bugs/revert-by-wrong-clocks.md), where anything shows it.
 
 Three more were on this list, and were then fixed: two in which [a revert freed an identifier](bugs/revert-frees-an-identifier.md), and a card that brought a recipient's phone
 (`OpenSecondContactsTest.norOneThatAThirdLoginHasNamed`).
 
 The revert's fix leaves one case as unknowable, in which another key has only repeated a right pair of the range. Only its argument was read. The histories are alike once the full log is gone. But a safe side exists,
-since the freed claim could stay held until it is confirmed, at the cost that each victim of a bad deploy must confirm her email. So it is a choice, and the one case here in which the rules merge although they could hold.
+since the freed claim could stay held until it is confirmed, at the cost that each victim of a bad deploy must confirm her email. So it is a choice, and the one case here in which the rules merge although they could hold. [That side has since been taken](bugs/revert-holds-freed-claims.md).

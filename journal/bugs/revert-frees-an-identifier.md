@@ -35,7 +35,7 @@ The same kind of scenes, 20,000 under each policy on the rules alone, count thos
 
 In 20 of the last 25, another key repeats a wrong pair. In the other five, each join is by a pair that was confirmed, or that the login itself named and the rules pass. Of those under `first`, only the shortest of the second row were read. Some there are guesses that the twin made.
 
-## What is still open
+## A pair that was only repeated
 
 | | One history | The other |
 |---|---|---|
@@ -44,8 +44,8 @@ In 20 of the last 25, another key repeats a wrong pair. In the other five, each 
 | Then | `Bob Hers`, his own, is held | `Bob Hers`, a gift, is held |
 | After the revert | Bob should have it | He should not |
 
-A plain repeat is not in the effective log, and the pair keeps only its time, so both leave the same log and graph. The full log may have the sender, but a busy shard keeps it for seconds. Holding Bob's claim in both would keep every victim of a bad deploy from getting her email back. `RevertRetriesTest.soDoesOneBesideAPairThatWasOnlyRepeated` is expected to fail.
+A plain repeat is not in the effective log, and the pair keeps only its time, so both leave the same log and graph. The full log may have the sender, but a busy shard keeps it for seconds.
 
-This was first listed under what the rules cannot know. [A second reader](../review-0.6.0-late-changes.md) refuted that, since the node saw which key sent the repeat and did not keep it. It is a known issue.
+This was first listed under what the rules cannot know. [A second reader](../review-0.6.0-late-changes.md) refuted that, since the node saw which key sent the repeat and did not keep it. [Such claims now stay held](revert-holds-freed-claims.md).
 
 **Tests:** `RevertRetriesTest.herEmailDoesNotGoToALaterClaimThatAWrongOneLetPass` and those after it, and `RevertPropertyTest.noLoginKeepsAnEmailThatWouldBeAnothersWithoutTheRange`. An earlier form of that property excused emails that the login had named, and passed without the fix.

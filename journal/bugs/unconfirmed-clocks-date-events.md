@@ -9,7 +9,7 @@
   - It was taken again every ten minutes, and answers slower than 500 ms counted against it, so overload would have stopped such events. Now only a clock that disagrees undoes a verdict. Removals therefore also go on while half of the nodes are down, until a restart.
   - A verdict was dropped when a starting node read its first peer, and the next poll came a second later. Now it stands if the peers agree with it, polls are 200 ms apart at first, and a node is not ready without one for up to 10 seconds.
 - **Wrong guess:** that links without a time are dated by their receipt. They get the time 0, so the first check, of that flag alone, missed every link.
-- **Left:** such nodes' time is still logged as the `received_at` of the events that they take. If they are fast, they believe a sender whose clock is fast too.
+- **Left:** such nodes' time is still logged as the `received_at` of the events that they take. If they are fast, they believe a sender whose clock is fast too. [Fixed later](unconfirmed-clock-believes-a-fast-sender.md), by nearly the option below.
 - **Option that lost:** refusing all events. It is one line, but a cluster of two zones that restarts without one would then take nothing.
 - **Cost:** nodes that restart while half of the members or zones are down take no such events and no routine snapshots, until enough are started or decommissioned. `status` says so after 15 seconds.
 - **Test:** `ClockZonesTest`, `WrongClocksTest` and `StrainedClusterTest.aClockThatTheClusterHasNotConfirmedDatesNoEvent`.

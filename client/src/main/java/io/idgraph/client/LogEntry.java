@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One position of a tenant's log: an event as it was saved, or a change of policy.
  *
- * @param receivedAt in epoch milliseconds. Null for the cluster's own entries, and for those from before release 0.5.0
- * @param keyId {@code admin} for the cluster's admin key, and null where the time is
+ * @param receivedAt in epoch milliseconds. Null for the cluster's own entries, for those from before release 0.5.0, and
+ *     for those that a node took while its clock was unconfirmed
+ * @param keyId {@code admin} for the cluster's admin key, and null for the cluster's own entries and those from before 0.5.0
  * @param linked the pairs that it newly linked
  * @param held the pairs that it newly held
  * @param wereHeld those of {@code linked} that were held until then

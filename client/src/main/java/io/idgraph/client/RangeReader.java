@@ -33,22 +33,10 @@ record RangeReader(Revert.EffectiveLog log, long keptFrom, long end) {
         }
     }
 
-    /** Goes on where {@code read} stopped. A fast clock's entry may have stopped it in the middle of the range. */
-    void readRest(LogRange range, long position, Consumer<LogEntry> ofOthers) {
-        after(position).forEach(entry -> {
-            Long time = timeOf(entry);
-            if (range.byTime() && time != null && range.from() <= time && time <= range.to()) {
-                throw outOfOrder(entry);
-            }
-            ofOthers.accept(entry);
-        });
-    }
-
     /** The cluster's own entries count with the last entry before them that has a time. */
     private void readTimes(long from, long to, Consumer<LogEntry> taker, Consumer<LogEntry> ofOthers) {
         long start = positionBefore(from - DISORDER_MILLIS);
         boolean isWhole = keptFrom == 1 || start >= keptFrom;
-        boolean hasBegun = false;
         long time = Long.MIN_VALUE;
         for (var entries = after(start).iterator(); time <= to + DISORDER_MILLIS && entries.hasNext(); ) {
             LogEntry entry = entries.next();
@@ -58,10 +46,7 @@ record RangeReader(Revert.EffectiveLog log, long keptFrom, long end) {
                 isWhole |= time < from;
             }
             if (from <= time && time <= to) {
-                hasBegun = true;
                 taker.accept(entry);
-            } else if (hasBegun && time < from - DISORDER_MILLIS) {
-                throw outOfOrder(entry);
             } else {
                 ofOthers.accept(entry);
             }
@@ -110,17 +95,8 @@ record RangeReader(Revert.EffectiveLog log, long keptFrom, long end) {
     }
 
     /** Only a policy's time can be from a clock that the others disagree with. */
-    private static @Nullable Long timeOf(LogEntry entry) {
+    static @Nullable Long timeOf(LogEntry entry) {
         return entry.op().equals("policy") ? null : entry.receivedAt();
-    }
-
-    private static IdgraphException outOfOrder(LogEntry entry) {
-        return new IdgraphException(
-                409,
-                "conflict",
-                "the log's times go back at or before position " + entry.position()
-                        + ", because nodes' clocks were wrong. Give the range as positions",
-                null);
     }
 
     private IdgraphException notKept(String more) {

@@ -53,6 +53,7 @@ public final class Reversal {
     private final Set<List<String>> rejudged = new LinkedHashSet<>();
     private final Set<List<String>> doubts;
     private final boolean sendersArePaused;
+    private final int keptClaims;
     private final Set<String> needingPause = new LinkedHashSet<>();
     private boolean isComplete;
     private int restored;
@@ -65,8 +66,9 @@ public final class Reversal {
         doubts = new LinkedHashSet<>(plan.doubts());
         isComplete = inRequests(plan.withdrawals(), graph::send).stream().allMatch(Result::isSaved);
         plan.catchUp(new RangeReader(graph, plan.firstPosition(), graph.position()));
-        isComplete &= inRequests(FreedClaims.doubtsFor(plan, graph), graph::send).stream()
-                .allMatch(Result::isSaved);
+        List<Event> claims = FreedClaims.doubtsFor(plan, graph);
+        keptClaims = claims.size();
+        isComplete &= inRequests(claims, graph::send).stream().allMatch(Result::isSaved);
         results = inRequests(plan.unlinks(), graph::send);
     }
 
@@ -100,6 +102,11 @@ public final class Reversal {
     /** How many pairs had linked only because of a wrong pair, and were tried again without it. */
     public int rejudgedPairs() {
         return rejudged.size();
+    }
+
+    /** How many pairs were held beside the retracted ones, and link only if confirmed. See {@link Revert#freeingClaims}. */
+    public int keptClaims() {
+        return keptClaims;
     }
 
     /** See {@link Revert#restorations}. */

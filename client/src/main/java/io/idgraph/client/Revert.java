@@ -57,6 +57,7 @@ public final class Revert {
     private final LogRange range;
     private final PairNames names;
     private final EarlierLinks earlierLinks;
+    private final ClockSigns clocks;
 
     // All by the pair's name.
     private final Map<List<String>, Wrong> wrong = new LinkedHashMap<>();
@@ -82,11 +83,13 @@ public final class Revert {
     private long readThrough;
     private long entries;
     private boolean hasEarlierEnds;
+    private boolean freesClaims;
 
     private Revert(LogRange range, PairNames names) {
         this.range = range;
         this.names = names;
         earlierLinks = new EarlierLinks(names);
+        clocks = new ClockSigns(range);
     }
 
     /** {@link Tenant#planRevert} for a log from elsewhere, which is whole between the two positions. */
@@ -115,6 +118,24 @@ public final class Revert {
             return revert;
         }
         return traced.read(reader);
+    }
+
+    /**
+     * Says that all of the range's pairs are wrong, so that the unconfirmed claims that they had held may link. Otherwise those
+     * stay held until they are confirmed, since a stranger's claim would take the identifier of a right pair.
+     */
+    public Revert freeingClaims() {
+        freesClaims = true;
+        return this;
+    }
+
+    boolean freesClaims() {
+        return freesClaims;
+    }
+
+    /** The range's first and last effective entry, whoever sent them. Both are 0 if it has none. */
+    public LogRange positions() {
+        return LogRange.ofPositions(first, last).sentWith(range.keyId());
     }
 
     /** The cluster puts back what the words say. */
@@ -239,8 +260,9 @@ public final class Revert {
     private Revert read(RangeReader reader) {
         reader.read(range, entry -> take(entry, true), entry -> take(entry, false));
         if (entries > 0) {
-            reader.readRest(range, readThrough, entry -> take(entry, false));
+            reader.after(readThrough).forEach(entry -> take(entry, false));
         }
+        clocks.check(positions());
         addLaterBlocks();
         return this;
     }
@@ -251,6 +273,7 @@ public final class Revert {
 
     private void take(LogEntry entry, boolean isInRange) {
         readThrough = entry.position();
+        clocks.follow(entry);
         if (isInRange) {
             first = first == 0 ? entry.position() : first;
             last = entry.position();

@@ -269,19 +269,27 @@ public final class Tenant {
                 .events();
     }
 
-    /** Finds the pairs that a range of the log newly held or linked. A range that is no longer kept whole is a 410. */
+    /**
+     * Finds the pairs that a range of the log newly held or linked. A range that is no longer kept whole is a 410, and one of
+     * times is a 409 if anything shows that the cluster's clocks were wrong.
+     */
     public Revert planRevert(LogRange range) {
         JsonNode shown = call(Request.get());
         TenantInfo info = Json.read(shown, TenantInfo.class);
         if (info.effectiveFrom() == 0) {
             throw new IdgraphException(503, "unavailable", "a shard with the tenant's older log does not answer", null);
         }
-        return Revert.plan(
+        Revert plan = Revert.plan(
                 range,
                 this::effectiveLog,
                 info.effectiveFrom(),
                 info.position(),
                 shown.path("hashed_emails").asBoolean());
+        if (range.byTime()) {
+            caller.clusterTime()
+                    .ifPresent(now -> ClockSigns.checkLead(now - System.currentTimeMillis(), plan.positions()));
+        }
+        return plan;
     }
 
     /**

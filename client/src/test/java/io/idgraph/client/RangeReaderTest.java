@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,11 +44,45 @@ class RangeReaderTest {
                 .hasMessageContaining("Give the range as positions");
     }
 
-    @Test
-    void wrongClocksLongAfterTheRangeDoNotMatter() {
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, 5 * 60_000, 7 * HOUR})
+    void norIfFastClocksWereSetLongAfterIt(long error) {
         var range = new LogRange(10 * HOUR, 10 * HOUR + 10, true, null);
-        assertThat(plan(range, 10 * HOUR, 12 * HOUR, 20 * HOUR, HOUR, 13 * HOUR).entries())
+
+        assertThat(plan(range, 10 * HOUR, 20 * HOUR, 20 * HOUR - 7_000).entries())
                 .isEqualTo(1);
+        assertThatThrownBy(() -> plan(range, 10 * HOUR, 20 * HOUR, 20 * HOUR - error))
+                .hasMessageContaining("go back at position 3")
+                .hasMessageEndingWith("it is 1 to 1");
+    }
+
+    /** One link a second. The clocks are five minutes slow until they are set, before the range, in it or after it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_100, 1_400, 1_900})
+    void norIfSendersRanAheadOfSlowClocks(long setAt) {
+        var range = new LogRange(1_000_000, 1_600_000, true, null);
+
+        assertThatThrownBy(() -> planSent(range, at -> 1_000 * at, at -> 1_000 * (at < setAt ? at - 300 : at)))
+                .hasMessageContaining("dated after their receipt");
+    }
+
+    @Test
+    void aFewFastSendersAndLateOnesAreNoSign() {
+        var range = new LogRange(1_000_000, 1_600_000, true, null);
+
+        assertThat(planSent(range, at -> at % 3 == 0 ? HOUR : at, at -> 1_000 * at)
+                        .positions())
+                .isEqualTo(LogRange.ofPositions(1_000, 1_600));
+    }
+
+    private static Revert planSent(LogRange range, LongUnaryOperator ts, LongUnaryOperator received) {
+        return Revert.plan(
+                range,
+                (after, limit) -> LongStream.rangeClosed(after + 1, 2_000)
+                        .mapToObj(at -> entry(at, ts.applyAsLong(at), received.applyAsLong(at)))
+                        .toList(),
+                1,
+                2_000);
     }
 
     private static Revert plan(LogRange range, long... times) {
@@ -61,7 +96,11 @@ class RangeReaderTest {
     }
 
     private static LogEntry entry(long at, long time) {
-        return new LogEntry(at, "link", null, 1L, List.of(), time, "k", List.of(), List.of(), List.of(), List.of());
+        return entry(at, 1, time);
+    }
+
+    private static LogEntry entry(long at, long ts, long time) {
+        return new LogEntry(at, "link", null, ts, List.of(), time, "k", List.of(), List.of(), List.of(), List.of());
     }
 
     private List<Long> read(LogRange range) {

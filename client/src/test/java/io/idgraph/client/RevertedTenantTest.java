@@ -1,14 +1,18 @@
 package io.idgraph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.FakeNode.Reply;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevertedTenantTest {
     private static final Reply TOO_MANY =
@@ -45,5 +49,18 @@ class RevertedTenantTest {
         assertThat(new RevertedTenant(node.client().build().tenant("shop")).profileIds(cookies))
                 .map(Optional::orElseThrow)
                 .isEqualTo(cookies);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-600_000, 600_000})
+    void timesAreRefusedWhileTheClustersClocksDifferFromThisMachines(long error) {
+        node.isAskedTheTime = true;
+        node.behaviour = call -> Reply.ok(
+                "{'now':%d,'effective_from':1,'position':0,'events':[]}".formatted(System.currentTimeMillis() + error));
+        Tenant tenant = node.client().build().tenant("shop");
+
+        assertThat(tenant.planRevert(LogRange.ofPositions(1, 2)).entries()).isZero();
+        assertThatThrownBy(() -> tenant.planRevert(LogRange.receivedBetween(Instant.EPOCH, Instant.now())))
+                .hasMessageContaining((error < 0 ? "behind" : "ahead of") + " this machine's");
     }
 }

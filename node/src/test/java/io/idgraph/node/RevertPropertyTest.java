@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Any range of links is reverted, whole or in pieces, beside repair and a good sender, by a command that may be killed. */
 class RevertPropertyTest {
@@ -69,31 +70,48 @@ class RevertPropertyTest {
     }
 
     /** The other key confirms nothing and repeats no wrong pair, so every difference is the revert's. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noLoginKeepsAnEmailThatWouldBeAnothersWithoutTheRange(boolean freesClaims) {
+        checkAgainstTwins(freesClaims, false);
+    }
+
+    /** Here the other key does repeat the range's pairs, so that some of them are right. */
     @Test
-    void noLoginKeepsAnEmailThatWouldBeAnothersWithoutTheRange() {
+    void noLoginGainsSuchAnEmailThoughTheRangeHadRightPairs() {
+        checkAgainstTwins(false, true);
+    }
+
+    private void checkAgainstTwins(boolean freesClaims, boolean repeats) {
         for (int seed = 0; seed < SEEDS; seed++) {
             random = new SplittableRandom(seed);
             try (var opened = new RevertedGraph(Edition.CURRENT, WeakJoins.NONE);
                     var twin = new RevertedGraph(Edition.CURRENT, WeakJoins.NONE)) {
                 graph = opened;
-                checkAgainst(twin, seed);
+                graph.freesClaims = freesClaims;
+                checkAgainst(twin, seed, repeats);
             }
         }
     }
 
-    private void checkAgainst(RevertedGraph twin, int seed) {
+    private void checkAgainst(RevertedGraph twin, int seed, boolean repeats) {
         Set<Set<String>> wrong = new HashSet<>();
         for (int left = random.nextInt(4, 12); left > 0; left--) {
             String[] pair = any(2);
             if (random.nextInt(4) == 0) {
                 wrong.add(Set.of(pair));
                 graph.link(BAD, pair);
+                if (repeats && random.nextBoolean()) {
+                    graph.link(GOOD, pair);
+                    twin.link(GOOD, pair);
+                }
             } else if (!wrong.contains(Set.of(pair))) {
                 graph.link(GOOD, pair);
                 twin.link(GOOD, pair);
             }
         }
         LogRange range = LogRange.ofPositions(1, graph.position()).sentWith(new Origin(BAD, 0).keyId());
+        Set<Set<String>> excused = repeats ? whoIsTogether() : Set.of();
 
         graph.revert(range);
 
@@ -101,6 +119,7 @@ class RevertPropertyTest {
             assertThat(ALL.subList(2, 5))
                     .as(() -> story(seed, List.of(range)))
                     .filteredOn(email -> twin.together(logins.getFirst(), email))
+                    .filteredOn(email -> !excused.contains(Set.of(logins.getLast(), email)))
                     .noneMatch(email -> graph.together(logins.getLast(), email));
         }
     }

@@ -436,7 +436,7 @@ class RevertRetriesTest extends RevertStory {
         graph.link(GOOD, HERS, "card:1");
         var _ = confirms ? graph.confirm(GOOD, EVE, "card:1") : graph.link(GOOD, EVE, "card:1");
 
-        revertFrom(from);
+        revertFreeingClaims(from);
 
         assertThat(graph.together(ADA, HERS)).isTrue();
         assertThat(graph.together(ADA, EVE)).isEqualTo(confirms);
@@ -496,7 +496,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a plain repeat is not in the effective log", withExceptions = AssertionError.class)
     void soDoesOneBesideAPairThatWasOnlyRepeated() {
         long from = graph.link(BAD, ADA, HERS);
         graph.link(GOOD, ADA, HERS);
@@ -505,6 +504,54 @@ class RevertRetriesTest extends RevertStory {
         revertFrom(from);
 
         assertThat(graph.together(BOB, HERS)).isFalse();
+        graph.link(GOOD, BOB, HERS);
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
+    void andOneThatWouldBringHerEmailThroughHerCard() {
+        graph.link(GOOD, HERS, "card:1");
+        long from = graph.link(BAD, ADA, HERS);
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, BOB, "card:1");
+
+        assertThat(revertFrom(from).keptClaims()).isOne();
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
+    void andOneBesideAPairOfTheRangeThatRepairHadLinked() {
+        graph.link(GOOD, "login:cy", HERS);
+        long from = graph.link(BAD, ADA, HERS);
+        graph.link(GOOD, BOB, HERS);
+        graph.decide(GOOD, Op.UNLINK, "login:cy", HERS);
+        assertThat(graph.together(ADA, HERS)).isTrue();
+
+        revertFrom(from);
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
+    void suchAClaimLinksOnceItIsConfirmed() {
+        long from = graph.link(BAD, BOB, HERS);
+        graph.link(GOOD, ADA, HERS);
+        revertFrom(from);
+
+        graph.confirm(GOOD, ADA, HERS);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    void orAtOnceIfTheOperatorKnowsThatTheWholeRangeIsWrong() {
+        long from = graph.link(BAD, BOB, HERS);
+        graph.link(GOOD, ADA, HERS);
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
     }
 
     @Test

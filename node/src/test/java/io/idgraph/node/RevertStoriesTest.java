@@ -228,7 +228,7 @@ class RevertStoriesTest extends RevertStory {
         graph.link(GOOD, BOB, EVE);
         graph.confirm(GOOD, "card:1", EVE);
 
-        revertFrom(from);
+        revertFreeingClaims(from);
 
         assertThat(graph.together(BOB, EVE)).isTrue();
     }
@@ -496,7 +496,7 @@ class RevertStoriesTest extends RevertStory {
         graph.link(GOOD, EVE, BROWSER);
         graph.link(GOOD, BOB, EVE);
 
-        revertFrom(from);
+        revertFreeingClaims(from);
 
         assertThat(graph.together(BOB, EVE)).isTrue();
     }

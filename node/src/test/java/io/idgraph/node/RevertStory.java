@@ -28,6 +28,11 @@ abstract class RevertStory {
         return graph.revert(rangeFrom(position));
     }
 
+    Reversal revertFreeingClaims(long position) {
+        graph.freesClaims = true;
+        return revertFrom(position);
+    }
+
     LogRange rangeFrom(long position) {
         return LogRange.ofPositions(position, graph.position()).sentWith(new Origin(BAD, 0).keyId());
     }

@@ -52,6 +52,7 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     static final int BAD = 8;
 
     long keptFrom = 1;
+    boolean freesClaims;
     int eventsPerRequest = 10_000;
     Runnable betweenEventsOfRevert = this::repair;
     Runnable betweenRequestsOfRevert = () -> {};
@@ -132,7 +133,8 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     }
 
     Revert plan(LogRange range) {
-        return Revert.plan(range, this, keptFrom, position(), true);
+        Revert plan = Revert.plan(range, this, keptFrom, position(), true);
+        return freesClaims ? plan.freeingClaims() : plan;
     }
 
     /** No cluster serves by the fourth edition, though a log may begin with its entries. */

@@ -45,6 +45,12 @@ public final class RevertCommand extends TenantScoped {
             description = "Nobody sends links to the tenant until this ends. Needed only if the command asks for it.")
     private boolean sendersArePaused;
 
+    @Option(
+            names = "--free-claims",
+            description = "All of the range's pairs are wrong, so let the unconfirmed pairs that they had held link."
+                    + " If one was right, a stranger's claim can take its email.")
+    private boolean freesClaims;
+
     @Override
     public Integer call() throws IOException {
         LogRange range = range().sentWith(keyId);
@@ -54,6 +60,13 @@ public final class RevertCommand extends TenantScoped {
             terminal.remark("Nothing in the range" + (keyId == null ? "" : " from the key " + keyId)
                     + " had any effect. Compare it with idgraph log --effective.");
             return Exit.FAILED;
+        }
+        if (range.byTime()) {
+            terminal.remark("By the cluster's clocks, those times are the positions "
+                    + revert.positions().from() + " to " + revert.positions().to() + ".");
+        }
+        if (freesClaims) {
+            revert.freeingClaims();
         }
         if (revert.sparedPairs() > 0) {
             terminal.remark(revert.sparedPairs() + " pairs are not retracted, since the range only linked them again.");
@@ -95,6 +108,10 @@ public final class RevertCommand extends TenantScoped {
         if (done.rejudgedPairs() > 0) {
             terminal.remark(
                     done.rejudgedPairs() + " pairs had linked because of the reverted ones, and were judged anew.");
+        }
+        if (done.keptClaims() > 0) {
+            terminal.remark(done.keptClaims()
+                    + " pairs were held beside the reverted ones, and link only if confirmed. See idgraph held.");
         }
         if (done.stillConnected() > 0) {
             terminal.remark(

@@ -136,7 +136,7 @@ public final class ClusterClock {
                     ? List.of()
                     : List.of(new Problem(
                             "clock",
-                            "too few of the cluster's clocks confirm its time, so events without a ts get 503,"
+                            "too few of the cluster's clocks confirm its time, so links and events without a ts get 503,"
                                     + " and expiry, purges, routine snapshots and pruning wait."
                                     + " Start or decommission the nodes that are down, or set the clocks"));
         }

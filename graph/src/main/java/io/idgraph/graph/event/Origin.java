@@ -20,6 +20,9 @@ public record Origin(long key, long receivedAt) {
     /** A person may have chosen that key, so no part of its hash is shown. */
     public static final long CLUSTER_ADMIN = 0;
 
+    /** In place of the time, from a node whose clock was unconfirmed. It takes no event whose rules read that. */
+    public static final long UNDATED = 0;
+
     public static final int MARKER_BYTES = 15;
 
     /** As an event's header, both would have the last op code, which is kept free. */

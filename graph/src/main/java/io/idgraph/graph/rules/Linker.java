@@ -216,11 +216,17 @@ final class Linker {
         return before.isHeld() ? attempt(a, b, before, claim, false) : claims.update(a, b, before, claim);
     }
 
-    /** A revert also sends this op to take a confirmation back, which neither links nor cuts. */
+    /** A revert also sends this op to take a confirmation back or to demand one, which neither links nor cuts. */
     private Claim retry(EventCursor retry, End a, End b, Claim before) {
         RevertId id = RevertId.of(retry, home.edition());
-        if (!id.says(Was.UNCONFIRMED) || !home.edition().isAtLeast(Edition.SIXTH)) {
+        if (!(id.says(Was.UNCONFIRMED) || id.says(Was.DOUBTED))
+                || !home.edition().isAtLeast(Edition.SIXTH)) {
             return before.isHeld() ? attempt(a, b, before, before, false) : before;
+        }
+        if (!id.says(Was.UNCONFIRMED)) {
+            return before.isHeld() && !before.is(LinkFlags.CONFIRMED)
+                    ? claims.hold(a, b, before, before.with(LinkFlags.DOUBTED, true))
+                    : before;
         }
         Claim claim = before.with(LinkFlags.CONFIRMED, false).with(LinkFlags.DOUBTED, id.says(Was.DOUBTED));
         watch.noteConfirmation(a, b);

@@ -230,7 +230,7 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
             }
         }
         Origin origin = entry.origin();
-        if (origin == null) {
+        if (origin == null || origin.receivedAt() == Origin.UNDATED) {
             json.writeNullField("received_at");
         } else {
             json.writeNumberField("received_at", origin.receivedAt());

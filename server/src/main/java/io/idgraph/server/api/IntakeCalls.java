@@ -218,7 +218,7 @@ final class IntakeCalls {
             Upgrades upgrades = source.equals("segment") ? service.upgradesOf(tenant.entry()) : Upgrades.NONE;
             var recipient = new Recipient(call.tenant(), tenant.spelling(), upgrades);
             var parser = new EventParser(body.array(), body.length(), recipient, now)
-                    .from(EventIntake.originOf(call, now))
+                    .from(receipt.originOf(call))
                     .atLevel(intake.level());
             return intake.parse(call, body.length(), () -> receipt.requireDated(parse.apply(parser)))
                     .thenCompose(sent -> write(call, ticket, tenant, sent)

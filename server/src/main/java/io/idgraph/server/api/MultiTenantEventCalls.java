@@ -39,7 +39,7 @@ final class MultiTenantEventCalls {
         long now = receipt.millis();
         RequestBody body = call.request().body();
         var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), now)
-                .from(EventIntake.originOf(call, now))
+                .from(receipt.originOf(call))
                 .atLevel(intake.level())
                 .notingLeads(Enrichment.isAsked(call));
         return shedder.runOrRefuse(

@@ -257,7 +257,7 @@ final class MultiTenantRequest {
 
         private Submission parse(Recipient recipient) {
             var parser = new EventParser(events.json(), events.json().length, recipient, now)
-                    .from(EventIntake.originOf(call, now))
+                    .from(receipt.originOf(call))
                     .atLevel(intake.level())
                     .notingLeads(Enrichment.isAsked(call));
             return source.equals("segment")

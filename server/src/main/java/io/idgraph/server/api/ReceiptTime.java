@@ -2,9 +2,14 @@ package io.idgraph.server.api;
 
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.Submission;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * When a request's events came.
@@ -15,23 +20,26 @@ record ReceiptTime(long millis, boolean isSure) {
     /** The rules take an event that is further ahead of its receipt to be from a fast clock. */
     private static final long SKEW_MILLIS = 60_000;
 
-    /** Throws a 503, which senders repeat, if a time that is not sure would decide an event's date or its refusal. */
+    /** They cannot wait, and with a time that is too late they only keep apart for longer. */
+    private static final Set<Op> URGENT = EnumSet.of(Op.ERASE, Op.UNLINK, Op.BLOCK);
+
+    Origin originOf(Call call) {
+        return Objects.requireNonNull(call.caller()).at(isSure ? millis : Origin.UNDATED);
+    }
+
+    /** Throws a 503, which senders repeat. A clock that is not sure can neither date an event nor tell that its sender's is fast. */
     Submission requireDated(Submission events) {
-        if (!isSure && dependOnClock(events)) {
+        if (!isSure && needTheClock(events)) {
             throw HttpError.unavailable(
-                    "an event has no time, or one that is ahead of this node's, which too few of the"
-                            + " cluster's clocks confirm; nothing was saved. If it cannot wait, give it a time that has passed");
+                    "too few of the cluster's clocks confirm this node's; nothing was saved. Until they do,"
+                            + " it takes only an erase, unlink or block with a time that has passed");
         }
         return events;
     }
 
-    /** A link has the time 0 if it came with none, or with one that seemed too far ahead. */
-    private boolean dependOnClock(Submission events) {
+    private boolean needTheClock(Submission events) {
         for (EventCursor event = events.batch().cursor(); event.next(); ) {
-            if (event.is(Flags.RECEIVED)
-                    || event.is(Flags.UNSURE)
-                    || event.ts() == 0
-                    || event.ts() > millis + SKEW_MILLIS) {
+            if (!URGENT.contains(event.op()) || event.is(Flags.RECEIVED) || event.ts() > millis + SKEW_MILLIS) {
                 return true;
             }
         }

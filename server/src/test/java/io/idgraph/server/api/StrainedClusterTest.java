@@ -14,6 +14,9 @@ import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
@@ -33,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -87,7 +91,11 @@ class StrainedClusterTest {
     void aClockThatTheClusterHasNotConfirmedDatesNoEvent(String path) {
         node.health.isClockUnconfirmed = true;
         var writes = new AtomicInteger();
-        node.answer("write", _ -> {
+        List<Origin> origins = new CopyOnWriteArrayList<>();
+        node.answer("write", arguments -> {
+            for (EventCursor event = ((EventBatch) arguments[2]).cursor(); event.next(); ) {
+                origins.add(event.origin());
+            }
             writes.incrementAndGet();
             return ServiceException.failed(Failure.UNAVAILABLE, "why");
         });
@@ -102,9 +110,18 @@ class StrainedClusterTest {
             client.post(path + "?format=segment", identify.formatted(", timestamp:'" + ahead + "'"))
                     .fails(503, "unavailable");
         }
+        // This node's clock and the sender's may be fast alike.
+        client.post(path + "?format=segment", identify.formatted(", timestamp:'" + Instant.now() + "'"))
+                .fails(503, "unavailable");
+        client.post(
+                        path,
+                        unlink.replace("unlink", "release")
+                                .formatted(", ts:" + Instant.now().toEpochMilli()))
+                .fails(503, "unavailable");
         assertThat(writes).hasValue(0);
         client.post(path, unlink.formatted(", ts:" + Instant.now().toEpochMilli()));
         assertThat(writes).hasValue(1);
+        assertThat(origins).extracting(Origin::receivedAt).containsExactly(Origin.UNDATED);
     }
 
     @Test

@@ -117,6 +117,8 @@ final class Claims {
             claim.confirmed = false;
             claim.doubted = retry.saysItWas("doubted");
             repair.suspect(claim);
+        } else if (claim != null && retry.saysItWas("doubted")) {
+            claim.doubted |= claim.isHeld() && !claim.confirmed;
         } else if (claim != null && claim.isHeld()) {
             attempt(claim, false);
         }
