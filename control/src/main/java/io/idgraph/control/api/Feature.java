@@ -32,7 +32,10 @@ public enum Feature {
     NUMBERED_LOOKUPS(Levels.THIRD),
 
     /** A shard's answer to a write says when the write's credit returns. */
-    SHARD_GRANTS(Levels.THIRD);
+    SHARD_GRANTS(Levels.THIRD),
+
+    /** A lookup can list members by type and recency, and a key can be limited to some types. */
+    TYPED_LOOKUPS(Levels.THIRD);
 
     private final int since;
 
