@@ -106,6 +106,63 @@ class LargeGroupTest {
         assertThat(longestLogOnB()).isBetween(root * 2 / 3, root * 5 / 4);
     }
 
+    @Test
+    void aCopyBeginsWithANewCheckpointIfTheLogSinceTheOldOneLeavesItLittleRoom() {
+        long written = fillLogOfAOnAShortDisk();
+
+        assertThat(valuesCopiedToAWipedVoter()).isEqualTo(VALUES + written);
+    }
+
+    @Test
+    void butTheOldOneIsSentIfNoNewOneBegins() {
+        long written = fillLogOfAOnAShortDisk();
+        cluster.drive("a").fill(SETTINGS.reservedDiskBytes() * 3);
+
+        assertThat(valuesCopiedToAWipedVoter()).isLessThan(VALUES + written);
+    }
+
+    private long valuesCopiedToAWipedVoter() {
+        cluster.machine("c").kill();
+        cluster.drive("c").wipe();
+        cluster.start("c");
+        cluster.await("the copy", () -> cluster.ledger("c", 0) != null && cluster.ledger("c", 0).restored() >= VALUES / 2);
+        cluster.awaitAgreement();
+        return cluster.ledger("c", 0).restored();
+    }
+
+    /** Writes until its log is over a third as long as it ever gets, and returns the number of entries. */
+    private long fillLogOfAOnAShortDisk() {
+        cluster.drive("a").fill(3L * STATE_BYTES);
+        int written = 0;
+        for (; logOn("a") < STATE_BYTES * 3L / 10; written++) {
+            cluster.write(0, 1, ENTRY_BYTES);
+            cluster.world.runFor(500);
+        }
+        return written;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatIsFarBehindWritesNoCheckpointUnlessItsDiskIsShort(boolean isShort) {
+        if (isShort) {
+            cluster.drive("b").fill(1_200L * ENTRY_BYTES + 3L * STATE_BYTES / 2);
+        }
+        Ledger slow = cluster.ledger("b", 0);
+        slow.setBacklog(true);
+        cluster.write(0, 120, 10 * ENTRY_BYTES);
+        cluster.world.runFor(5_000);
+        int before = slow.snapshots();
+
+        slow.setMillisPerValue(200);
+        slow.setBacklog(false);
+        cluster.world.runFor(10_000);
+        assertThat(slow.size()).isBetween(VALUES + 10, VALUES + 100);
+        assertThat(slow.snapshots() > before).isEqualTo(isShort);
+
+        slow.setMillisPerValue(0);
+        cluster.await("a checkpoint at last", () -> slow.snapshots() > before);
+    }
+
     private void sendHalfADraftToD() {
         cluster.ledger("a", 0).stallSnapshotsAt(VALUES / 2);
         cluster.group("a", 0).moveTo(List.of("a", "b", "d"));
@@ -137,12 +194,15 @@ class LargeGroupTest {
         for (int i = 0; i < 3 * STATE_BYTES / ENTRY_BYTES; i++) {
             cluster.write(0, 1, ENTRY_BYTES);
             cluster.world.runFor(500);
-            long log = cluster.drive("b").fileNames().stream()
-                    .filter(name -> name.startsWith("log-"))
-                    .mapToLong(name -> cluster.drive("b").contentOf(name).length)
-                    .sum();
-            longest = Math.max(longest, log);
+            longest = Math.max(longest, logOn("b"));
         }
         return longest;
+    }
+
+    private long logOn(String node) {
+        return cluster.drive(node).fileNames().stream()
+                .filter(name -> name.startsWith("log-"))
+                .mapToLong(name -> cluster.drive(node).contentOf(name).length)
+                .sum();
     }
 }

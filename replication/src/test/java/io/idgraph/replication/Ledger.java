@@ -24,6 +24,7 @@ final class Ledger implements StateMachine {
     private int restored;
     private int snapshotStallsAt = Integer.MAX_VALUE;
     private int openingSteps;
+    private int snapshots;
     private long replayBytes;
 
     Ledger(World world, History history) {
@@ -86,6 +87,11 @@ final class Ledger implements StateMachine {
         snapshotStallsAt = values;
     }
 
+    /** How many checkpoints were begun. */
+    int snapshots() {
+        return snapshots;
+    }
+
     void setAwaitsDisk(boolean awaits) {
         awaitsDisk = awaits;
     }
@@ -131,6 +137,7 @@ final class Ledger implements StateMachine {
     @Override
     public Opening openSnapshot() {
         openingSteps = 100;
+        snapshots++;
         return new Opening() {
             @Override
             public Snapshot step() {

@@ -89,9 +89,9 @@ final class PlannedTenant {
         return new Weight(size.bytes() / sliceCount, size.heap() / sliceCount, work / sliceCount, 1);
     }
 
-    /** On a replica of one slice. Writes and lookups each have a thread. */
-    double workOfBusiestThread() {
-        return Math.max(writeWork(slices.size()), lookupWork / ShardEntry.REPLICAS) / slices.size();
+    /** On the lookup thread of one slice's replica. */
+    double lookupWorkOfAReplica() {
+        return lookupWork / ShardEntry.REPLICAS / slices.size();
     }
 
     /** One copy of all its parts. */
@@ -176,7 +176,8 @@ final class PlannedTenant {
         return sliceCount == 1 ? rate : SLICE_WORK * rate;
     }
 
-    private double growthWhenSpread() {
+    /** By how much its lookup entries will make it larger, if it is still whole. */
+    double growthWhenSpread() {
         if (presentSlices.size() != 1) {
             return 1;
         }

@@ -25,17 +25,21 @@ public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpar
 
     private static final double SLICE_SHARE_AFTER_WIDENING = 0.5;
 
+    /** A shard is checkpointed, copied and loaded whole, so one tenant may not make it much larger than the others. */
+    private static final double WHOLE_TENANT_BYTES = 2.0 * (1 << 30);
+
     private static final int PARTITIONS_ALWAYS_ALLOWED = 64;
     private static final int PARTITIONS_PER_NODE = 4;
 
     static Sizing of(List<NodeInfo> nodes) {
         int shards = Math.max(SHARDS_MIN, nodes.size());
         var room = nodes.stream().mapToDouble(Sizing::roomBytes).summaryStatistics();
-        double wholeTenantBytes = room.getAverage() / 2;
+        double halfOfANode = room.getAverage() / 2;
         double allRoom = nodes.stream()
                 .mapToDouble(loop -> roomBytes(loop) / loop.loops())
                 .sum();
-        double shardBytes = Math.min(wholeTenantBytes, allRoom / ShardEntry.REPLICAS / shards);
+        double shardBytes = Math.min(halfOfANode, allRoom / ShardEntry.REPLICAS / shards);
+        double wholeTenantBytes = Math.min(halfOfANode, Math.max(WHOLE_TENANT_BYTES, shardBytes));
         // Each of three machines holds all of a tenant, however many loops it is spread over.
         boolean spreadingFrees =
                 nodes.stream().filter(loop -> LoopIds.isFirst(loop.id())).count() > ShardEntry.REPLICAS;

@@ -18,7 +18,7 @@ final class TenantPlacement {
     private static final double SLICE_SHARE_MAX = 0.7;
 
     /** Spreading triples a tenant's cost, so fewer slices than this would relieve no node. */
-    private static final int SLICES_FOR_LOAD_MIN = 4;
+    private static final int SLICES_FOR_LOOKUPS_MIN = 4;
 
     private static final double FULL_SHARE = 0.9;
     private static final double SHARE_AFTER_SHEDDING = 0.5;
@@ -68,7 +68,7 @@ final class TenantPlacement {
     void balance() {
         for (PlannedTenant tenant : cell.tenants) {
             if (tenant.mayMove()) {
-                spread(tenant, Math.max(slicesForSize(tenant), slicesForLoad(tenant)));
+                spread(tenant, Math.max(slicesForSize(tenant), slicesForLookups(tenant)));
             }
         }
         Weight total = openShards.stream().map(shard -> shard.contents.load()).reduce(Weight.NONE, Weight::plus);
@@ -155,7 +155,7 @@ final class TenantPlacement {
                 ? layout.sizing.wholeTenantBytes()
                 : SLICE_SHARE_MAX * shardBytes * tenant.slices.size();
         double bytes = Math.max(tenant.bytes, asMemory(tenant.slicesSize));
-        return bytes <= limit ? 1 : layout.sizing.slicesFor(bytes);
+        return bytes <= limit ? 1 : layout.sizing.slicesFor(bytes * tenant.growthWhenSpread());
     }
 
     /** The memory that would fill the cell's nodes as much as this does, which may fill their heaps first. */
@@ -168,13 +168,13 @@ final class TenantPlacement {
                         .orElse(0);
     }
 
-    /** Only as far as there are other nodes to take the work. */
-    private int slicesForLoad(PlannedTenant tenant) {
+    /** Only as far as there are other nodes to take them. Writes never count: one home orders them, however many slices. */
+    private int slicesForLookups(PlannedTenant tenant) {
         double core = (double) layout.settings.eventsPerCore();
-        if (tenant.workOfBusiestThread() <= SLICE_SHARE_MAX * core) {
+        if (tenant.lookupWorkOfAReplica() <= SLICE_SHARE_MAX * core) {
             return 1;
         }
-        int wanted = Math.max(SLICES_FOR_LOAD_MIN, 2 * tenant.slices.size());
+        int wanted = Math.max(SLICES_FOR_LOOKUPS_MIN, 2 * tenant.slices.size());
         return wanted * ShardEntry.REPLICAS <= cell.availableHosts().size() ? wanted : 1;
     }
 

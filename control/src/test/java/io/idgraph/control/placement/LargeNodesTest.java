@@ -71,10 +71,30 @@ class LargeNodesTest {
     }
 
     @Test
+    void aTenantIsSpreadFromTwoGibibytesAndNotAgainAtOnce() {
+        settle(cluster.addLargeNodes(8, 6));
+        cluster.addTenants(1);
+        cluster.tenantBytes.put("t0", 1.9 * PaperCluster.GIB);
+        settle(cluster);
+        assertThat(cluster.tenant("t0").wantedShards()).hasSize(1);
+
+        cluster.tenantBytes.put("t0", 2.1 * PaperCluster.GIB);
+        settle(cluster);
+        List<Integer> slices = cluster.tenant("t0").wantedShards();
+        assertThat(slices).hasSizeGreaterThan(1);
+
+        // Its lookup entries have now been made, and it has grown a little.
+        cluster.tenantBytes.put("t0", 2.1 * 1.5 * 1.2 * PaperCluster.GIB);
+        settle(cluster);
+        assertThat(cluster.tenant("t0").wantedShards()).hasSameSizeAs(slices);
+    }
+
+    @Test
     void oneLoopMayHoldAWholeTenantOfMoreThanItsShare() {
+        cluster.bytesPerLoop = PaperCluster.GIB;
         settle(cluster.addLargeNodes(6, 4));
         cluster.addTenants(1);
-        cluster.tenantBytes.put("t0", 5.0 * PaperCluster.GIB);
+        cluster.tenantBytes.put("t0", 1.25 * PaperCluster.GIB);
         settle(cluster);
         String lost = LoopIds.nodeOf(
                 cluster.catalog.group(cluster.tenant("t0").home()).replicas().getFirst());

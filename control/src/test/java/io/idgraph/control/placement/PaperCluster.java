@@ -46,6 +46,7 @@ final class PaperCluster {
     /** Whether what tenants have on the heap is giant profiles. Only whole tenants are modelled so. */
     boolean heapIsAtHome;
 
+    long bytesPerLoop = 4 * GIB;
     long heapBytesMax = Long.MAX_VALUE;
     Set<String> members = Set.of();
 
@@ -66,7 +67,7 @@ final class PaperCluster {
         return this;
     }
 
-    /** Adds nodes with 4 GiB a loop. */
+    /** Adds nodes with {@link #bytesPerLoop}. */
     PaperCluster addLargeNodes(int count, int loops, String... zones) {
         for (int i = 0; i < count; i++) {
             runLoops("n" + health.size(), loops, zones.length == 0 ? "" : zones[i % zones.length]);
@@ -76,7 +77,7 @@ final class PaperCluster {
 
     void runLoops(String id, int loops, String zone) {
         for (int index = 0; index < loops; index++) {
-            NodeInfo loop = new NodeInfo(id, id, id, zone, 2 * loops, 4 * GIB * loops).loop(index, loops);
+            NodeInfo loop = new NodeInfo(id, id, id, zone, 2 * loops, bytesPerLoop * loops).loop(index, loops);
             catalog.apply(new Change.NodeJoined(loop, 1));
             health.put(loop.id(), Health.UP);
         }

@@ -247,21 +247,34 @@ class PlannerTest {
     }
 
     @Test
-    void aTenantSpreadsOnlyWhenOtherNodesCanTakeItsBytesOrItsLoad() {
+    void aTenantSpreadsOnlyWhenOtherNodesCanTakeItsBytesOrItsLookups() {
         cluster.addNodes(3, 1).settle();
-        cluster.addTenants(2);
+        cluster.addTenants(3);
         cluster.tenantBytes.put("t0", 1.5 * GIB);
         cluster.tenantRates.put("t1", 450_000.0);
+        cluster.tenantLookups.put("t2", 100_000.0);
         cluster.settle();
         assertThat(cluster.tenantMoves).isZero();
 
         cluster.addNodes(3, 1).settle();
-        assertThat(cluster.tenant("t0").wantedShards()).hasSize(4);
-        assertThat(cluster.tenant("t1").wantedShards()).hasSize(1);
+        assertThat(cluster.tenant("t0").wantedShards()).hasSize(5);
+        assertThat(cluster.tenant("t2").wantedShards()).hasSize(1);
 
         cluster.addNodes(12, 1).settle();
-        TenantEntry busy = cluster.tenant("t1");
-        assertThat(busy.wantedShards()).hasSize(4).doesNotContain(busy.wantedHome());
+        assertThat(cluster.tenant("t1").wantedShards()).hasSize(1);
+        assertThat(cluster.tenant("t2").wantedShards()).hasSize(4);
+    }
+
+    @Test
+    void theHomeOfABusySpreadTenantShedsItsSlice() {
+        cluster.addNodes(18, 1).settle();
+        cluster.addTenants(1);
+        cluster.tenantBytes.put("t0", 1.5 * GIB);
+        cluster.tenantRates.put("t0", 450_000.0);
+        cluster.settle();
+
+        TenantEntry busy = cluster.tenant("t0");
+        assertThat(busy.wantedShards()).hasSizeGreaterThan(1).doesNotContain(busy.wantedHome());
     }
 
     @Test

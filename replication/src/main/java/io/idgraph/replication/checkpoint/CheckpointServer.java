@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class CheckpointServer {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointServer.class);
     static final int IDLE_SILENCES_MAX = 10;
+    private static final int NEW_CHECKPOINT_SILENCES = 5;
 
     /** @param writer of a file that was a draft as it was opened */
     private record Download(
@@ -40,6 +41,11 @@ final class CheckpointServer {
     private final Map<String, Long> waiting = new TreeMap<>();
 
     private long wantedIndex;
+
+    /** The last checkpoint that was found too old to send, and when it is sent all the same. */
+    private long passedOverIndex;
+
+    private long passedOverUntilMillis;
 
     CheckpointServer(NodeContext context, GroupStore store, LogLeases leases) {
         this.leases = leases;
@@ -116,6 +122,9 @@ final class CheckpointServer {
         StoredEntry change = store.log().lastMemberChange(Confirmations.decidedIndex(store));
         long needed =
                 Math.max(Math.max(minIndex, 1), Math.max(store.log().baseIndex(), change == null ? 0 : change.index()));
+        if (prefersNewCheckpoint()) {
+            needed = Math.max(needed, store.checkpointIndex() + 1);
+        }
         if (store.checkpointIndex() >= needed) {
             begin(node, CheckpointFiles.name(store.id()), store.checkpointIndex(), null);
             return;
@@ -125,6 +134,24 @@ final class CheckpointServer {
         if (newest != null && newest.mayBeOpened() && newest.position().index() >= needed) {
             begin(node, CheckpointFiles.draftName(store.id()), newest.position().index(), newest);
         }
+    }
+
+    /**
+     * The log since a checkpoint must stay while it is copied, and writes stop once that fills the room for it. So a copy
+     * starts with most of that room. It waits only briefly, since this replica may be unable to write a checkpoint.
+     */
+    private boolean prefersNewCheckpoint() {
+        long index = store.checkpointIndex();
+        if (index == 0
+                || Confirmations.decidedIndex(store) <= index
+                || context.store().bytesPinnedBy(store, index) <= context.store().leasedLogBytesMax() / 4) {
+            return false;
+        }
+        if (passedOverIndex != index) {
+            passedOverIndex = index;
+            passedOverUntilMillis = context.now() + NEW_CHECKPOINT_SILENCES * context.settings().silenceMillis();
+        }
+        return context.now() < passedOverUntilMillis;
     }
 
     private void begin(String node, String file, long index, @Nullable CheckpointWriter writer) {
