@@ -125,7 +125,9 @@ class LargeGroupTest {
         cluster.machine("c").kill();
         cluster.drive("c").wipe();
         cluster.start("c");
-        cluster.await("the copy", () -> cluster.ledger("c", 0) != null && cluster.ledger("c", 0).restored() >= VALUES / 2);
+        cluster.await(
+                "the copy",
+                () -> cluster.ledger("c", 0) != null && cluster.ledger("c", 0).restored() >= VALUES / 2);
         cluster.awaitAgreement();
         return cluster.ledger("c", 0).restored();
     }

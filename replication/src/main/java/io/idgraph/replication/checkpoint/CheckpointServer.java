@@ -144,12 +144,14 @@ final class CheckpointServer {
         long index = store.checkpointIndex();
         if (index == 0
                 || Confirmations.decidedIndex(store) <= index
-                || context.store().bytesPinnedBy(store, index) <= context.store().leasedLogBytesMax() / 4) {
+                || context.store().bytesPinnedBy(store, index)
+                        <= context.store().leasedLogBytesMax() / 4) {
             return false;
         }
         if (passedOverIndex != index) {
             passedOverIndex = index;
-            passedOverUntilMillis = context.now() + NEW_CHECKPOINT_SILENCES * context.settings().silenceMillis();
+            passedOverUntilMillis =
+                    context.now() + NEW_CHECKPOINT_SILENCES * context.settings().silenceMillis();
         }
         return context.now() < passedOverUntilMillis;
     }
