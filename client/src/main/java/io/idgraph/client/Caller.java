@@ -33,6 +33,7 @@ final class Caller {
     private final Router router;
     private final RetryPolicy policy;
     private final NodeClocks clocks = new NodeClocks();
+    private final LongPolls longPolls = new LongPolls();
 
     /** Bodies that came too slowly take turns, since together they may stay too slow for ever. */
     private final Semaphore slowUploads = new Semaphore(1, true);
@@ -133,7 +134,8 @@ final class Caller {
         return lastDeletionHeard != null;
     }
 
-    private <T> T repeat(RoutedCall<T> call, Progress progress, Predicate<IdgraphException> endsCall) {
+    private <T> T repeat(RoutedCall<T> asked, Progress progress, Predicate<IdgraphException> endsCall) {
+        RoutedCall<T> call = asked;
         IdgraphException last = null;
         Attempts attempts = progress.attempts;
         Set<URI> blamed = new HashSet<>();
@@ -144,6 +146,8 @@ final class Caller {
             if (blamed.contains(node)) {
                 blamed.clear();
             }
+            call = call.with(longPolls.fitted(call.request()), call.deadline());
+            long began = System.nanoTime();
             Http.Answer<T> answer =
                     cameSlowly ? attemptInTurn(node, call, upload, progress) : attempt(node, call, upload, progress);
             IdgraphException failure = answer.failure();
@@ -158,7 +162,10 @@ final class Caller {
             if (endsCall.test(failure)) {
                 throw failure;
             }
-            if (!mayRepeat(call.request(), attempts, failure)) {
+            Duration waited =
+                    longPolls.waitCutShort(call.request(), failure, Duration.ofNanos(System.nanoTime() - began));
+            call = call.with(call.request(), call.deadline().plus(waited));
+            if (waited.isZero() && !mayRepeat(call.request(), attempts, failure)) {
                 throw attempts.outcome(failure);
             }
             if (failure.blamesNode()) {

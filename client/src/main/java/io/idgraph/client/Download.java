@@ -1,12 +1,6 @@
 package io.idgraph.client;
 
-import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodySubscriber;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The time that one large answer earns by arriving. Asked for again, it would be no quicker on a slow link. */
@@ -32,45 +26,8 @@ final class Download {
                 .orLater(end);
     }
 
-    <T> BodyHandler<T> watching(BodyHandler<T> handler) {
-        return head -> {
-            long length = head.headers().firstValueAsLong("Content-Length").orElse(Long.MAX_VALUE);
-            return Http.slowestTransferOf(length).isZero() ? handler.apply(head) : new Counted<>(handler.apply(head));
-        };
-    }
-
-    private final class Counted<T> implements BodySubscriber<T> {
-        private final BodySubscriber<T> body;
-
-        Counted(BodySubscriber<T> body) {
-            this.body = body;
-        }
-
-        @Override
-        public void onNext(List<ByteBuffer> buffers) {
-            buffers.forEach(buffer -> bytes.addAndGet(buffer.remaining()));
-            silentAt = Deadline.in(silenceMax);
-            body.onNext(buffers);
-        }
-
-        @Override
-        public CompletionStage<T> getBody() {
-            return body.getBody();
-        }
-
-        @Override
-        public void onSubscribe(Flow.Subscription subscription) {
-            body.onSubscribe(subscription);
-        }
-
-        @Override
-        public void onError(Throwable failure) {
-            body.onError(failure);
-        }
-
-        @Override
-        public void onComplete() {
-            body.onComplete();
-        }
+    void arrived(int count) {
+        bytes.addAndGet(count);
+        silentAt = Deadline.in(silenceMax);
     }
 }

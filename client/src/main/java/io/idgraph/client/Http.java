@@ -4,12 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodySubscribers;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Collections;
@@ -28,7 +24,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLHandshakeException;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +43,8 @@ final class Http {
     /** Begins the code of an error that is not in idgraph's form. */
     static final String FOREIGN = "http_";
 
-    static final BodyHandler<byte[]> WHOLE = HttpResponse.BodyHandlers.ofByteArray();
-    static final BodyHandler<InputStream> STREAMED = StreamedBody.silentAtMost(Duration.ofMinutes(1));
+    static final BodyReader<byte[]> WHOLE = InputStream::readAllBytes;
+    static final BodyReader<InputStream> STREAMED = streamed(Duration.ofMinutes(1));
 
     /** Just over the time in which nodes answer. */
     static final Duration ANSWER_TIME = Duration.ofSeconds(10);
@@ -51,11 +52,14 @@ final class Http {
     /** The slowest link that a node accepts. */
     private static final int SLOWEST_BYTES_PER_SECOND = 32 << 10;
 
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final int ABANDONED_PER_ACCOUNT_MAX = 8;
 
-    /** {@code sendAsync} answers through the common pool, which the program may have filled with our own callers. */
+    /** Callers only wait for these, so that neither a socket nor a name server can keep one past its deadline. */
     private static final ExecutorService THREADS = Executors.newCachedThreadPool(Timers.daemons("idgraph-request"));
+
+    interface BodyReader<T> {
+        T read(Exchange body) throws IOException;
+    }
 
     /** Requests that a node holds for one tenant in trouble must not count against the others. */
     private record Account(URI node, String tenant) {}
@@ -67,17 +71,35 @@ final class Http {
         }
     }
 
-    private final HttpClient client;
+    private final @Nullable SSLContext tls;
+    private final Dialer.Resolver resolver;
     private final String authorization;
     private final Duration timeout;
+    private final Map<URI, ConnectionPool> pools = new ConcurrentHashMap<>();
     private final Map<Account, AtomicInteger> abandoned = new ConcurrentHashMap<>();
 
     Http(String key, @Nullable SSLContext tls, Duration timeout) {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        this.client = (tls == null ? builder : builder.sslContext(tls)).build();
+        this(key, tls, timeout, InetAddress::getAllByName);
+    }
+
+    Http(String key, @Nullable SSLContext tls, Duration timeout, Dialer.Resolver resolver) {
+        this.tls = tls;
+        this.resolver = resolver;
         this.authorization = "Bearer " + key;
         this.timeout = Collections.max(List.of(timeout, ANSWER_TIME));
+    }
+
+    /** For an answer that is read as it comes. */
+    static BodyReader<InputStream> streamed(Duration silenceMax) {
+        return body -> {
+            body.allowSilence(silenceMax);
+            return body;
+        };
+    }
+
+    /** See {@link ConnectionPool#renew}. */
+    void renew(URI node) {
+        poolOf(node).renew();
     }
 
     /** In whole seconds. */
@@ -89,7 +111,7 @@ final class Http {
     <T> Answer<T> send(
             URI node,
             Request request,
-            BodyHandler<T> onSuccess,
+            BodyReader<T> onSuccess,
             Deadline deadline,
             Download download,
             Consumer<Answer<T>> onLate) {
@@ -99,7 +121,7 @@ final class Http {
             return Answer.failed(
                     noAnswer(node, new IOException("earlier requests are still unanswered")), Duration.ZERO);
         }
-        CompletableFuture<Answer<T>> answer = start(node, request, download.watching(onSuccess), download);
+        CompletableFuture<Answer<T>> answer = start(node, request, onSuccess, download);
         try {
             return await(answer, deadline, download);
         } catch (ExecutionException | TimeoutException e) {
@@ -117,36 +139,49 @@ final class Http {
     }
 
     /** The future never fails, and completes even if the node stays silent. */
-    <T> CompletableFuture<Answer<T>> start(URI node, Request request, BodyHandler<T> onSuccess) {
+    <T> CompletableFuture<Answer<T>> start(URI node, Request request, BodyReader<T> onSuccess) {
         return start(node, request, onSuccess, Download.earningNoTime());
     }
 
     private <T> CompletableFuture<Answer<T>> start(
-            URI node, Request request, BodyHandler<T> onSuccess, Download download) {
-        HttpRequest message = HttpRequest.newBuilder(node.resolve(request.target()))
-                .header("Authorization", authorization)
-                .header("Content-Type", "application/json")
-                .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()))
-                .build();
+            URI node, Request request, BodyReader<T> onSuccess, Download download) {
+        ClassicHttpRequest message = messageOf(request);
+        Exchange exchange = new Exchange(poolOf(node), request, download);
         CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
-        Future<?> exchange = THREADS.submit(() -> {
-            Answer<T> received = exchange(node, message, onSuccess);
+        THREADS.execute(() -> {
+            Answer<T> received = answerOf(node, exchange, message, onSuccess);
             if (!answer.complete(received)) {
-                discard(received.body());
+                exchange.close();
             }
         });
-        // HttpRequest's own timeout ends with the headers, and a node can be paused in the middle of a body.
         unlessAnsweredBy(Deadline.in(timeout).plus(request.longPoll()), download, answer, () -> {
             if (answer.complete(Answer.failed(noAnswer(node, new TimeoutException()), Duration.ZERO))) {
-                exchange.cancel(true);
+                exchange.cancel();
             }
         });
         answer.whenComplete((unused, cancelled) -> {
             if (cancelled != null) {
-                exchange.cancel(true);
+                exchange.cancel();
             }
         });
         return answer;
+    }
+
+    private ConnectionPool poolOf(URI node) {
+        return pools.computeIfAbsent(node, url -> new ConnectionPool(new Dialer(url, tls, resolver)));
+    }
+
+    private ClassicHttpRequest messageOf(Request request) {
+        String target = URI.create(request.target()).toASCIIString();
+        ClassicHttpRequest message = new BasicClassicHttpRequest(request.method(), null, null, target);
+        message.addHeader(HttpHeaders.AUTHORIZATION, authorization);
+        message.addHeader(HttpHeaders.USER_AGENT, "idgraph-java");
+        if (request.body().length > 0 || !request.method().equals("GET")) {
+            message.addHeader(HttpHeaders.CONTENT_TYPE, "application/json");
+            message.addHeader(HttpHeaders.CONTENT_LENGTH, request.body().length);
+            message.setEntity(new ByteArrayEntity(request.body(), null));
+        }
+        return message;
     }
 
     private static void unlessAnsweredBy(
@@ -185,13 +220,15 @@ final class Http {
         }
     }
 
-    private <T> Answer<T> exchange(URI node, HttpRequest message, BodyHandler<T> onSuccess) {
-        BodyHandler<Answer<T>> handler = head -> head.statusCode() / 100 == 2
-                ? BodySubscribers.mapping(onSuccess.apply(head), body -> new Answer<>(body, null, Duration.ZERO))
-                : BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> rejection(head, body));
+    private static <T> Answer<T> answerOf(
+            URI node, Exchange exchange, ClassicHttpRequest message, BodyReader<T> onSuccess) {
         try {
-            return client.send(message, handler).body();
-        } catch (IOException | InterruptedException | RuntimeException e) {
+            ClassicHttpResponse head = exchange.send(message);
+            return head.getCode() / 100 == 2
+                    ? new Answer<>(onSuccess.read(exchange), null, retryAfterIn(head))
+                    : Answer.failed(rejection(head.getCode(), exchange.readAllBytes()), retryAfterIn(head));
+        } catch (IOException | RuntimeException e) {
+            exchange.close();
             return Answer.failed(noAnswer(node, e), Duration.ZERO);
         }
     }
@@ -205,40 +242,37 @@ final class Http {
     }
 
     static IdgraphException noAnswer(URI node, Throwable cause) {
-        if (cause instanceof SSLHandshakeException
+        if (cause instanceof ConnectException
                 && Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
                         .anyMatch(CertificateException.class::isInstance)) {
             String message = "the certificate of " + node + " is not trusted; is the CA file the cluster's?";
             return new IdgraphException(IdgraphException.NO_ANSWER, UNTRUSTED, message, cause);
         }
-        String why = cause instanceof ConnectException
-                ? "cannot connect"
-                : cause instanceof TimeoutException ? "timed out" : String.valueOf(cause.getMessage());
+        String why = cause instanceof TimeoutException ? "timed out" : String.valueOf(cause.getMessage());
         return new IdgraphException(
                 IdgraphException.NO_ANSWER, UNREACHABLE, "no answer from " + node + ": " + why, cause);
     }
 
-    private static <T> Answer<T> rejection(HttpResponse.ResponseInfo head, byte[] body) {
+    private static IdgraphException rejection(int status, byte[] body) {
         JsonNode error;
         try {
             error = Json.MAPPER.readTree(body);
         } catch (IOException notFromIdgraph) {
             error = Json.MAPPER.missingNode();
         }
-        int status = head.statusCode();
-        IdgraphException failure = new IdgraphException(
+        return new IdgraphException(
                 status,
                 error.path("error").asText(FOREIGN + status),
                 error.path("message").asText("HTTP status " + status),
                 null,
                 error.path("as_of").asLong(IdgraphException.NO_POSITION),
                 deletionIn(error));
-        long seconds = head.headers()
-                .firstValue("Retry-After")
-                .filter(value -> value.matches("\\d{1,6}"))
-                .map(Long::parseLong)
-                .orElse(0L);
-        return Answer.failed(failure, Duration.ofSeconds(seconds));
+    }
+
+    private static Duration retryAfterIn(ClassicHttpResponse head) {
+        Header header = head.getFirstHeader(HttpHeaders.RETRY_AFTER);
+        boolean isSeconds = header != null && header.getValue().matches("\\d{1,6}");
+        return isSeconds ? Duration.ofSeconds(Long.parseLong(header.getValue())) : Duration.ZERO;
     }
 
     private static IdgraphException.@Nullable Deletion deletionIn(JsonNode error) {

@@ -170,7 +170,7 @@ public final class IdgraphClient {
                 throw new IllegalArgumentException("give at least one node's URL");
             }
             for (URI url : urls) {
-                if (!url.toString().matches("https?://[^/?#]+/?") || url.getHost() == null) {
+                if (!url.toString().matches("https?://[^/?#]+/?") || Dialer.authorityOf(url) == null) {
                     throw new IllegalArgumentException("a node's URL looks like https://host:7400, not " + url);
                 }
             }

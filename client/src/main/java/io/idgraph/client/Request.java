@@ -23,6 +23,7 @@ public record Request(String method, String target, byte[] body, Duration longPo
     private static final Pattern EVENTS = Pattern.compile("/v1(/tenants/[^/?]+)?/events(\\?.*)?");
     private static final Pattern POSTED_READ = Pattern.compile("/v1(/tenants/[^/?]+)?/(resolve|changes)(\\?.*)?");
     private static final Pattern SETTINGS = Pattern.compile("/v1/tenants/[^/?]+(/quota|/keys)?(\\?.*)?");
+    private static final Pattern TIMEOUT = Pattern.compile("[?&]timeout=(\\d{1,6})(&|$)");
     private static final byte[] NO_FIELDS = {'{', '}'};
     private static final Pattern KEYS = Pattern.compile("/v1(/tenants/[^/?]+)?/keys(\\?.*)?");
 
@@ -72,11 +73,36 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return new Request(method, target, body, longPoll.plus(more));
     }
 
+    /** The same long poll with a shorter wait, which is named in its query or else in its body. */
+    Request waitingOnly(Duration wait) {
+        String shorter = target.replaceFirst("(?<=[?&]wait=)\\d+", Long.toString(wait.toSeconds()));
+        byte[] fields = shorter.equals(target) && Json.isOneObject(body)
+                ? Json.write(Json.read(body, ObjectNode.class).put("wait", wait.toSeconds()))
+                : body;
+        return new Request(method, shorter, fields, wait);
+    }
+
+    boolean isRead() {
+        return method.equals("GET") || POSTED_READ.matcher(target).matches();
+    }
+
+    boolean isLookup() {
+        return target.contains("/resolve");
+    }
+
+    /** The longest that a node holds this read before it answers, or null if it may take all its time. */
+    @Nullable
+    Duration promisedWait() {
+        if (target.equals(NodeTime.REQUEST.target())) {
+            return Duration.ZERO;
+        }
+        Matcher timeout = TIMEOUT.matcher(target);
+        return timeout.find() && isRead() ? longPoll.plusMillis(Long.parseLong(timeout.group(1))) : null;
+    }
+
     /** Whether it changes something, and is not events. */
     boolean isAdministrative() {
-        return !method.equals("GET")
-                && !postsEvents()
-                && !POSTED_READ.matcher(target).matches();
+        return !isRead() && !postsEvents();
     }
 
     /** Whether it deletes whichever tenant has the name, so that a repeat could delete a second one. */

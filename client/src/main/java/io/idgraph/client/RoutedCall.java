@@ -1,6 +1,5 @@
 package io.idgraph.client;
 
-import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 record RoutedCall<T>(
         Router.Way way,
         Request request,
-        BodyHandler<T> handler,
+        Http.BodyReader<T> handler,
         Deadline deadline,
         @Nullable Duration nodeWaitMax,
         boolean expires) {
@@ -26,7 +25,7 @@ record RoutedCall<T>(
     RoutedCall(
             Router.Way way,
             Request request,
-            BodyHandler<T> handler,
+            Http.BodyReader<T> handler,
             Deadline deadline,
             @Nullable Duration nodeWaitMax) {
         this(way, request, handler, deadline, nodeWaitMax, request.isAdministrative() || request.mayPostDecisions());
@@ -35,6 +34,10 @@ record RoutedCall<T>(
     /** The same call, for a request that may hold an operator's events. */
     RoutedCall<T> ofDecisions() {
         return new RoutedCall<>(way, request, handler, deadline, nodeWaitMax, expires || request.postsEvents());
+    }
+
+    RoutedCall<T> with(Request other, Deadline otherDeadline) {
+        return new RoutedCall<>(way, other, handler, otherDeadline, nodeWaitMax, expires);
     }
 
     /** A reader of history can go no further until it has its page, and a single change may fill many megabytes. */

@@ -142,9 +142,10 @@ final class Router {
         return answer;
     }
 
-    /** The calls that have no route go to the next node from now on, if they went to this one. */
+    /** The calls that have no route go to the next node from now on, if they went to this one. It may have the same URL. */
     void moveOnFrom(URI node) {
         if (node.equals(fallback)) {
+            http.renew(node);
             int next = seeds.indexOf(node) + 1;
             fallback = bestOf(Stream.concat(seeds.stream().skip(next), everyNode()), Set.of(node));
         }
@@ -212,10 +213,10 @@ final class Router {
         return isSafe(node) && standingOf(node, false) == Standing.GOOD;
     }
 
-    /** An advertised address must be one that the JDK can call, and never takes the key from TLS to plain HTTP. */
+    /** An advertised address must name a host, and never takes the key from TLS to plain HTTP. */
     private boolean isSafe(URI node) {
         return seeds.contains(node)
-                || (node.getHost() != null
+                || (Dialer.authorityOf(node) != null
                         && Objects.equals(node.getScheme(), seeds.get(0).getScheme()));
     }
 

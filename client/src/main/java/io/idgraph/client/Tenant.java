@@ -1,7 +1,6 @@
 package io.idgraph.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -414,7 +413,7 @@ public final class Tenant {
         return highest;
     }
 
-    private <T> T exchange(Request request, BodyHandler<T> handler) {
+    private <T> T exchange(Request request, Http.BodyReader<T> handler) {
         return caller.call(routed(request, handler));
     }
 
@@ -427,7 +426,7 @@ public final class Tenant {
         }
     }
 
-    private <T> RoutedCall<T> routed(Request request, BodyHandler<T> handler) {
+    private <T> RoutedCall<T> routed(Request request, Http.BodyReader<T> handler) {
         return new RoutedCall<>(
                 way(), addressed(request), handler, caller.policy().deadline(null), null);
     }

@@ -57,7 +57,7 @@ class ExportTest {
                     .start(
                             URI.create("http://127.0.0.1:" + server.getLocalPort()),
                             Export.REQUEST,
-                            StreamedBody.silentAtMost(Duration.ofMillis(100)));
+                            Http.streamed(Duration.ofMillis(100)));
             try (Socket paused = server.accept()) {
                 paused.getOutputStream()
                         .write("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{".getBytes(StandardCharsets.US_ASCII));

@@ -91,9 +91,9 @@ class RoutingTest {
     }
 
     @Test
-    void aRouteThatTheJdkCannotCallIsPassedOver() {
+    void aRouteWithoutAHostIsPassedOver() {
         first.behaviour = call -> isForRoutes(call)
-                ? Reply.ok(Reply.routes(second).body().replace("127.0.0.1", "node_0"))
+                ? Reply.ok(Reply.routes(second).body().replace("127.0.0.1", ""))
                 : Reply.applied(call);
         IdgraphClient client = first.client().routeToLeaders(true).build();
         client.routes();

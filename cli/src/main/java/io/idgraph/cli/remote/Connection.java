@@ -45,6 +45,12 @@ public final class Connection {
             description = "The cluster's ca.crt, for https. Default: IDGRAPH_CA_FILE.")
     private @Nullable Path caFile;
 
+    @Option(
+            names = "--no-routes",
+            order = 103,
+            description = "Call only the given URLs, as behind a proxy. Default: whether IDGRAPH_NO_ROUTES is set.")
+    private boolean ignoresRoutes;
+
     @Mixin
     private DirectoryOption local = new DirectoryOption();
 
@@ -86,7 +92,8 @@ public final class Connection {
 
     /** For a command that makes many calls. */
     public IdgraphClient.Builder builder() throws IOException {
-        IdgraphClient.Builder builder = IdgraphClient.builder(urls(), key());
+        IdgraphClient.Builder builder = IdgraphClient.builder(urls(), key())
+                .routeToLeaders(!ignoresRoutes && exported("IDGRAPH_NO_ROUTES").isEmpty());
         Path authority = caFile();
         return authority == null ? builder : builder.caFile(authority);
     }
