@@ -38,8 +38,13 @@ public record FieldLoad(Writes writes, Lookups lookups, Schedule schedule) {
      * The single lookups.
      *
      * @param atLeast whether each carries the highest {@code as_of} that its driver has seen for the tenant
+     * @param pipelined whether a driver sends them on one connection to each node, without waiting for earlier answers
      */
-    public record Lookups(double perSecond, boolean atLeast, Way way) {}
+    public record Lookups(double perSecond, boolean atLeast, Way way, boolean pipelined) {
+        public Lookups(double perSecond, boolean atLeast, Way way) {
+            this(perSecond, atLeast, way, false);
+        }
+    }
 
     /**
      * This driver is number {@code driver} of {@code drivers}, which all begin at {@code start}, or else when ready.

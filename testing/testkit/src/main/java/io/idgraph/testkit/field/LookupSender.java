@@ -19,6 +19,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks about one visitor at a time, as an ad system does, and holds each answer against what was acknowledged. */
@@ -109,11 +110,15 @@ final class LookupSender {
         URI node = routed
                 ? run.router().forLookup(lookup.tenant(), cookie)
                 : run.router().anyNode();
-        run.send(
-                api,
-                node,
-                Request.resolve(lookup.tenant(), cookie, false, lookup.atLeast() ? lookup.floor() : Read.LATEST),
-                response -> timetable.guarded(() -> answered(lookup, response)));
+        Request request =
+                Request.resolve(lookup.tenant(), cookie, false, lookup.atLeast() ? lookup.floor() : Read.LATEST);
+        Consumer<Response> answer = response -> timetable.guarded(() -> answered(lookup, response));
+        // The manual keeps the reading back of a write off a pipeline, since all behind it would wait for its slice.
+        if (load.pipelined() && lookup.timedAs() == Wait.LOOKUP) {
+            run.pipeline(api, node, request, answer);
+        } else {
+            run.send(api, node, request, answer);
+        }
     }
 
     private void answered(Lookup lookup, Response response) {

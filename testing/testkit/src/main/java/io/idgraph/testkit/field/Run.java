@@ -2,6 +2,7 @@ package io.idgraph.testkit.field;
 
 import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Violations;
+import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.AsyncApi;
 import io.idgraph.testkit.http.Request;
 import io.idgraph.testkit.http.Response;
@@ -44,18 +45,25 @@ record Run(
 
     /** A node that gives no answer, within the writes' timeout if they have one, is avoided until it answers again. */
     void send(AsyncApi api, URI node, Request request, Consumer<Response> answer) {
-        Consumer<Response> watched = response -> {
+        api.send(node, request, patience(), watching(node, answer));
+    }
+
+    void pipeline(AsyncApi api, URI node, Request request, Consumer<Response> answer) {
+        api.pipeline(node, request, patience(), watching(node, answer));
+    }
+
+    private Consumer<Response> watching(URI node, Consumer<Response> answer) {
+        return response -> {
             if (response.isMissing()) {
                 router.avoid(node);
             }
             answer.accept(response);
         };
+    }
+
+    private Duration patience() {
         Duration timeout = load.writes().timeout();
-        if (timeout == null) {
-            api.send(node, request, watched);
-        } else {
-            api.send(node, request, timeout.plus(TRAVEL_TIME), watched);
-        }
+        return timeout == null ? Api.ANSWER_TIME : timeout.plus(TRAVEL_TIME);
     }
 
     /** Staggers the drivers within a period. */

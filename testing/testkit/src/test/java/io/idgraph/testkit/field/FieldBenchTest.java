@@ -40,6 +40,7 @@ class FieldBenchTest {
     private Api api;
     private FieldBench bench;
     private long backfilled;
+    private boolean pipelines;
 
     @BeforeEach
     void backfill() throws IOException {
@@ -64,7 +65,7 @@ class FieldBenchTest {
         double perSecond = 1000.0 / TIMED.toMillis();
         var load = new FieldLoad(
                 new FieldLoad.Writes(EVENTS * perSecond, shape),
-                new FieldLoad.Lookups(LOOKUPS * perSecond, true, FieldLoad.Way.ROUTED),
+                new FieldLoad.Lookups(LOOKUPS * perSecond, true, FieldLoad.Way.ROUTED, pipelines),
                 new FieldLoad.Schedule(driver, drivers, null, Duration.ZERO, TIMED));
         return bench.run(load, 0, violations, waits);
     }
@@ -151,6 +152,17 @@ class FieldBenchTest {
         cluster.readsBehindBy = 2 * EVENTS;
         run(Shape.MIXED, 0, 1);
         assertThat(violations.broken()).contains(Promise.FRESH);
+    }
+
+    @Test
+    void pipelinedLookupsAreAllTimedAndChecked() throws IOException {
+        pipelines = true;
+        assertThat(run(Shape.MIXED, 0, 1).of(Wait.LOOKUP).getTotalCount()).isEqualTo(LOOKUPS);
+        assertThat(violations.broken()).as(violations.toString()).isEmpty();
+
+        cluster.readsBehindBy = 4 * EVENTS;
+        run(Shape.MIXED, 0, 1);
+        assertThat(violations.toString()).contains("asked for no earlier than");
     }
 
     @Test
