@@ -347,14 +347,14 @@ public final class Node {
         return loops.mapToLong(loop -> loop.memory.pooledBytes()).sum() + Stash.bytesInProcess();
     }
 
-    /** How many repeated links of whole tenants have found their profiles by a hint. Any thread, roughly. */
+    /** How many repeated links of whole tenants have been settled from the cache. Any thread, roughly. */
     public long hintedRepeats() {
-        return memory.hints().hits();
+        return memory.repeats().hits();
     }
 
     /** The same for those that went through the index. */
     public long unhintedRepeats() {
-        return memory.hints().misses();
+        return memory.repeats().misses();
     }
 
     /** How many parts of mixed batches have run with an earlier one. Any thread, roughly. */

@@ -59,7 +59,7 @@ final class RowPrefetcher {
             loaded += slices[i].prefetchParts() + homes[i].prefetchParts();
         }
         for (int i = 0; i < count; i++) {
-            loaded += slices[i].prefetchLock() + homes[i].rules().counters().prefetch();
+            loaded += slices[i].prefetchLock() + homes[i].rules().prefetchParts();
         }
         return loaded;
     }

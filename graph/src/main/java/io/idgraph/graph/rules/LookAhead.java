@@ -4,7 +4,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.table.Hints;
+import io.idgraph.graph.table.RepeatCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class LookAhead {
     /** Events that the rules are about to be given. */
     record Part(Home home, Slice slice, EventBatch batch, int firstEvent) {}
 
-    final @Nullable Hints hints;
+    final @Nullable RepeatCache cache;
 
     private final Prefetcher prefetcher;
     private final Scouted[] window = new Scouted[EVENTS_MAX];
@@ -39,11 +39,11 @@ public final class LookAhead {
     private int windowEnd;
     private int mostScouted;
 
-    /** Hints are for slices that keep their profiles in tables, which an epoch's does not. */
-    public LookAhead(@Nullable Hints hints) {
-        this.hints = hints;
+    /** The cache is for slices that keep their profiles in tables, which an epoch's does not. */
+    public LookAhead(@Nullable RepeatCache cache) {
+        this.cache = cache;
         Arrays.setAll(window, _ -> new Scouted());
-        prefetcher = new Prefetcher(window, hints);
+        prefetcher = new Prefetcher(window, cache);
     }
 
     public boolean hasRoom() {

@@ -4,17 +4,17 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Counters;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.table.Hints;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Probes;
+import io.idgraph.graph.table.RepeatCache;
 import io.idgraph.graph.table.SlotTable;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Pulls what a window of events will read into the processor's cache, so that many cache misses are waited for at once.
  *
- * <p>A link with a hint is most likely a repeat, which needs nothing but its profile. So is one whose weakest identifier
- * is known. For the others, the rest of what they need is fetched too. While a tenant's links are being held, so are the
+ * <p>A link that the {@link RepeatCache} knows needs only its profile's head. One whose weakest identifier is known
+ * is most likely a repeat too. For the others, the rest of what they need is fetched too. While a tenant's links are being held, so are the
  * records of their pairs.
  */
 final class Prefetcher {
@@ -22,7 +22,7 @@ final class Prefetcher {
     private static final int HOLDING_FROM_PAIRS_USED = 16;
 
     private final Scouted[] window;
-    private final @Nullable Hints hints;
+    private final @Nullable RepeatCache cache;
     private final Probes probes = new Probes(PROBES_MAX);
 
     /** For each probe, its event's place in the window. */
@@ -36,19 +36,19 @@ final class Prefetcher {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private long sum;
 
-    Prefetcher(Scouted[] window, @Nullable Hints hints) {
+    Prefetcher(Scouted[] window, @Nullable RepeatCache cache) {
         this.window = window;
-        this.hints = hints;
+        this.cache = cache;
     }
 
     void fetch(int events) {
-        if (hints != null) {
-            fetchHinted(hints, events);
+        if (cache != null) {
+            fetchKnown(cache, events);
         }
         openCount = 0;
         for (int place = 0; place < events; place++) {
             open[openCount] = place;
-            openCount += window[place].isHinted ? 0 : 1;
+            openCount += window[place].isKnown ? 0 : 1;
         }
         if (openCount > 0) {
             fetchByLeads();
@@ -61,18 +61,19 @@ final class Prefetcher {
         probes.clear();
     }
 
-    private void fetchHinted(Hints hints, int events) {
+    private void fetchKnown(RepeatCache cache, int events) {
         for (int place = 0; place < events; place++) {
             Scouted one = window[place];
             one.hashLink();
-            if (one.slice().hasHints() && Repeats.mayBeOne(one.event)) {
-                ask(place, Table.PROFILES, one.linkHash);
+            if (one.slice().knowsRepeats() && Repeats.mayBeOne(one.event)) {
+                askedBy[probes.count()] = place;
+                one.slice().addRepeatProbe(probes, one.firstHash, one.secondHash);
             }
         }
         int asked = probes.count();
-        probes.loadHinted(hints);
+        probes.loadRepeats(cache);
         for (int i = 0; i < asked; i++) {
-            window[askedBy[i]].isHinted = probes.value(i) != SlotTable.ABSENT;
+            window[askedBy[i]].isKnown = probes.value(i) != SlotTable.ABSENT;
         }
     }
 

@@ -16,7 +16,9 @@ import io.idgraph.graph.profile.Proof;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.RecordView;
+import io.idgraph.graph.table.RepeatCache;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 import java.util.Objects;
 
 /**
@@ -26,11 +28,12 @@ import java.util.Objects;
 public final class Repeats {
     private final ProfileReader reader = new ProfileReader();
     private final int[] members = new int[Event.IDENTIFIERS_MAX];
-    private final RecordView record = new RecordView();
 
-    // Of a repeat within a packed profile: its members as a set, and its edges.
-    private long packedMembers;
-    private int packedEdges;
+    /** Of a repeat within a packed profile: its members as a set, and its edges. */
+    private final RepeatCache.Entry packed = new RepeatCache.Entry();
+
+    private final RecordView record = packed.record;
+    private final byte[] start = new byte[Long.BYTES];
 
     /** Of a repeat within a live profile. */
     private boolean marksRise;
@@ -87,9 +90,24 @@ public final class Repeats {
         return true;
     }
 
-    /** The same for the profile with this key, but only if it is packed and lies in a cell. */
-    boolean applyInCell(Slice slice, long profileKey, EventCursor link, Edition edition) {
-        return viewIfPacked(slice, profileKey) && applyInView(slice, profileKey, link, edition);
+    /** The same if the slice's cache knows where the link's marks are. */
+    boolean applyIfKnown(Slice slice, Scouted link, Edition edition) {
+        if (!slice.findRepeat(link.firstHash, link.secondHash, packed) || !onlyRaisesMarks(link.event, edition)) {
+            return false;
+        }
+        slice.beforeMarksChangeInView(packed.key);
+        raiseInRecord(link.event, edition);
+        return true;
+    }
+
+    /** Tells that cache of the link, if all its pairs are linked within this profile, which is packed and lies in a cell. */
+    void remember(Slice slice, long handle, Scouted link) {
+        packed.key = slice.keys().profile(handle);
+        if (viewIfPacked(slice, packed.key) && isLinkedInRecord(link.event)) {
+            LittleEndian.putLong(start, 0, record.word(0));
+            int headBytes = PackedProfile.headLength(start, 0);
+            slice.rememberRepeat(link.firstHash, link.secondHash, headBytes, packed);
+        }
     }
 
     private boolean viewIfPacked(Slice slice, long profileKey) {
@@ -107,7 +125,7 @@ public final class Repeats {
 
     /** Returns whether anything rose. */
     private boolean raiseInRecord(EventCursor link, Edition edition) {
-        return PackedProfile.raiseMarks(record, packedMembers, packedEdges, link.ts(), proofOf(link, edition));
+        return PackedProfile.raiseMarks(record, packed.members, packed.edges, link.ts(), proofOf(link, edition));
     }
 
     /** Within the profile that the reader fetched last. */
@@ -130,10 +148,10 @@ public final class Repeats {
     }
 
     private boolean isRepeatInRecord(EventCursor link, Edition edition) {
-        int form = PackedProfile.form(record);
-        if (!takesMarks(link, edition, PackedProfile.hasSeen(form), PackedProfile.hasHistories(form))) {
-            return false;
-        }
+        return isLinkedInRecord(link) && onlyRaisesMarks(link, edition);
+    }
+
+    private boolean isLinkedInRecord(EventCursor link) {
         int count = link.identifierCount();
         long found = 0;
         // Weakest first, because that is the one most likely to be new.
@@ -144,13 +162,19 @@ public final class Repeats {
             }
             found |= 1L << members[i];
         }
-        packedMembers = found;
-        packedEdges = count == 1 ? 0 : PackedProfile.findEdges(record, found);
-        return PackedProfile.countOf(packedEdges) == count * (count - 1) / 2
+        packed.members = found;
+        packed.edges = count == 1 ? 0 : PackedProfile.findEdges(record, found);
+        return PackedProfile.countOf(packed.edges) == count * (count - 1) / 2;
+    }
+
+    /** For a link whose pairs are all linked in the record. */
+    private boolean onlyRaisesMarks(EventCursor link, Edition edition) {
+        int form = PackedProfile.form(record);
+        return takesMarks(link, edition, PackedProfile.hasSeen(form), PackedProfile.hasHistories(form))
                 && !(confirms(edition)
                         && PackedProfile.needsRules(
                                 record,
-                                found,
+                                packed.members,
                                 link.ts(),
                                 link.is(Flags.CONFIRMED),
                                 isLoggedIfItConfirms(link, edition)));

@@ -7,6 +7,7 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.RepeatCache;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,13 @@ final class Scouted {
     /** The profile in which the event was a likely repeat a moment ago, or {@link Slice#NO_HANDLE}. */
     long likelyProfile;
 
-    /** Of all its identifiers, for {@link Slice#hint}. */
-    long linkHash;
+    /** Of all its identifiers, for the {@link RepeatCache}. The second has the tenant's key, so no sender can aim it. */
+    long firstHash;
 
-    /** Whether it had a hint a moment ago. */
-    boolean isHinted;
+    long secondHash;
+
+    /** Whether that cache knew it a moment ago. */
+    boolean isKnown;
 
     /** About how many profiles its identifiers were in. */
     int profilesMet;
@@ -46,7 +49,7 @@ final class Scouted {
         part = of;
 
         likelyProfile = Slice.NO_HANDLE;
-        isHinted = false;
+        isKnown = false;
         profilesMet = 0;
         hashed = false;
         lead = NO_LEAD;
@@ -67,8 +70,9 @@ final class Scouted {
 
     void hashLink() {
         int start = event.identifierOffset(0);
-        linkHash = LINK_HASH.hashBytesToLong(
-                event.array(), start, event.identifierOffset(event.identifierCount()) - start);
+        int end = event.identifierOffset(event.identifierCount());
+        firstHash = LINK_HASH.hashBytesToLong(event.array(), start, end - start);
+        secondHash = slice().keys().hash(event.array(), start, end);
     }
 
     long leadKey() {

@@ -11,6 +11,7 @@ import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.Probes;
 import io.idgraph.graph.table.RecordTable;
 import io.idgraph.graph.table.RecordView;
+import io.idgraph.graph.table.RepeatCache;
 import io.idgraph.graph.table.SharedRead;
 import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
@@ -170,18 +171,22 @@ public class Slice implements AutoCloseable {
         store.beforeMarksChange(profileKey);
     }
 
-    public final boolean hasHints() {
-        return profiles.hasHints();
+    public final boolean knowsRepeats() {
+        return profiles.knowsRepeats();
     }
 
-    /** Notes that a link with this hash is a repeat within the profile. */
-    public final void hint(long linkHash, long handle) {
-        profiles.hint(linkHash, keys.profile(handle));
+    /** For a profile that lies in a cell. See {@link RepeatCache}. */
+    public final void rememberRepeat(long firstHash, long secondHash, int headBytes, RepeatCache.Entry entry) {
+        profiles.rememberRepeat(firstHash, secondHash, headBytes, entry);
     }
 
-    /** {@link RecordTable#NO_KEY}, or the key of a profile in which a link with this hash is likely to be a repeat. */
-    public final long followHint(long linkHash) {
-        return profiles.followHint(linkHash);
+    public final boolean findRepeat(long firstHash, long secondHash, RepeatCache.Entry into) {
+        return profiles.findRepeat(firstHash, secondHash, into);
+    }
+
+    /** Like {@link #addProbe}, if it {@link #knowsRepeats}. */
+    public final void addRepeatProbe(Probes probes, long firstHash, long secondHash) {
+        probes.addRepeat(profiles, firstHash, secondHash);
     }
 
     public void deleteProfile(long handle) {
@@ -346,19 +351,16 @@ public class Slice implements AutoCloseable {
     }
 
     public final long prefetchParts() {
-        return store.prefetch() + profiles.prefetch(0);
+        return store.prefetch() + profiles.prefetch(0) + keys.seed();
     }
 
     public final long prefetchLock() {
-        return store.profilesLock.prefetch();
+        return store.profilesLock.prefetch() + keys.prefetch();
     }
 
     /** The same for any other link. */
     public final long prefetchTables() {
-        return keys.prefetch()
-                + store.index.size()
-                + profiles.prefetch(1)
-                + ((RecordTable) store.records(Table.IDS)).prefetch(0);
+        return store.index.size() + profiles.prefetch(1) + ((RecordTable) store.records(Table.IDS)).prefetch(0);
     }
 
     /** Writes the mutations that would restore what a table has under this key. */

@@ -77,6 +77,10 @@ public final class EventTimes {
                 : Times.upTo(highest);
     }
 
+    long prefetch() {
+        return present;
+    }
+
     void follow(Policy before, Policy next) {
         if (!before.edition().isAtLeast(Edition.FIFTH)) {
             boolean isNew = next.editionSince() == 0;

@@ -145,6 +145,10 @@ public final class Home implements AutoCloseable {
                 + Prefetch.of(recentLinks);
     }
 
+    public long prefetchParts() {
+        return counters.prefetch() + eventTimes.prefetch();
+    }
+
     /** The same for a new link. */
     public long prefetchForNewLinks() {
         return largestProfiles.prefetch()

@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
 final class CellStack {
     static final int LARGEST_BYTES = 2048;
 
-    /** These low bits of a cell's first word are clear once it is freed, since {@link Hints} may still lead there. */
+    /** These low bits of a cell's first word are clear while it is a hole. */
     static final int USE_BITS = 16;
 
     private static final long NO_HOLE = 0;
@@ -84,7 +84,6 @@ final class CellStack {
             Native.copy(top, cell, cellBytes);
             listener.moved(top, cell);
         }
-        Native.putLong(top, 0);
         usedInLastBlock -= cellBytes;
         if (usedInLastBlock == 0) {
             freeLastBlock();
@@ -134,7 +133,6 @@ final class CellStack {
     }
 
     private void freeLastBlock() {
-        memory.hints().blockFreed(lastBlock, lastBlockBytes);
         memory.free(blocks.popLong(), lastBlockBytes);
         onResize.accept(-lastBlockBytes);
         lastBlock = blocks.isEmpty() ? 0 : blocks.topLong();

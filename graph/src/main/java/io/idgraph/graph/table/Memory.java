@@ -39,7 +39,7 @@ public final class Memory {
     public final RecordView view = new RecordView();
 
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
-    private final Hints hints = new Hints(this);
+    private final RepeatCache repeats = new RepeatCache(this);
     private final long spareBelowBytes;
     private final FreshPages fresh;
     private final SparePages spare;
@@ -69,8 +69,8 @@ public final class Memory {
         Arrays.setAll(freeBlocks, _ -> new LongArrayList());
     }
 
-    public Hints hints() {
-        return hints;
+    public RepeatCache repeats() {
+        return repeats;
     }
 
     /** What the tables hold now, including the large records that they keep on the Java heap. */

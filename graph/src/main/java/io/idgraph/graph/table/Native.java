@@ -68,6 +68,10 @@ final class Native {
         return ALL.get(JAVA_INT_UNALIGNED, address);
     }
 
+    static void putInt(long address, int value) {
+        ALL.set(JAVA_INT_UNALIGNED, address, value);
+    }
+
     static byte getByte(long address) {
         return ALL.get(JAVA_BYTE, address);
     }

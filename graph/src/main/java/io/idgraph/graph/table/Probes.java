@@ -16,6 +16,7 @@ public final class Probes {
 
     private final SlotTable[] tables;
     private final RecordTable[] recordTables;
+    private final int[] cacheNumbers;
     private final long[] keys;
     private final long[] values;
     private final long[] addresses;
@@ -30,6 +31,7 @@ public final class Probes {
     public Probes(int capacity) {
         tables = new SlotTable[capacity];
         recordTables = new RecordTable[capacity];
+        cacheNumbers = new int[capacity];
         keys = new long[capacity];
         values = new long[capacity];
         addresses = new long[capacity];
@@ -50,10 +52,16 @@ public final class Probes {
         keys[count++] = key;
     }
 
-    /** For {@link #loadHinted}, a hash takes the place of the key. */
     public void add(RecordTable table, long key) {
         recordTables[count] = table;
         keys[count++] = key;
+    }
+
+    /** For {@link #loadRepeats}. The table must be one that {@link RecordTable#knowsRepeats}. */
+    public void addRepeat(RecordTable table, long firstHash, long secondHash) {
+        cacheNumbers[count] = table.cacheNumber;
+        values[count] = secondHash;
+        keys[count++] = firstHash;
     }
 
     /** What the last load found for the key that was added in this place, or {@link SlotTable#ABSENT}. */
@@ -82,22 +90,31 @@ public final class Probes {
         loadRests(found);
     }
 
-    /** For hashes of record tables that {@link RecordTable#hasHints}. The value of one that has a hint is 0. */
-    public void loadHinted(Hints hints) {
-        int probes = take();
+    /** Loads only the records' heads. The value of a link that the cache knows is 0. */
+    public void loadRepeats(RepeatCache cache) {
+        int probes = count;
+        count = 0;
         for (int i = 0; i < probes; i++) {
-            addresses[i] = hints.lineOf(recordTables[i].hintNumber, keys[i]);
+            addresses[i] = cache.lineOf(cacheNumbers[i], keys[i]);
         }
         loadLines(addresses, probes);
-        int found = 0;
+        int listed = 0;
         for (int i = 0; i < probes; i++) {
-            addresses[i] = Hints.placeIn(addresses[i], keys[i]);
-            values[i] = Hints.cellOf(addresses[i], recordTables[i].hintNumber, keys[i]);
-            cells[found] = values[i];
-            found += isPositive(values[i]);
+            long entry = cache.placeIn(addresses[i], cacheNumbers[i], values[i]);
+            boolean isFound = cache.isOf(entry, cacheNumbers[i], values[i]);
+            addresses[i] = isFound ? entry : RepeatCache.NONE;
+            long end = RepeatCache.endOfHead(entry);
+            lines[listed] = RepeatCache.cellOf(entry);
+            lines[listed + 1] = cache.generationOfEntry(entry);
+            lines[listed + 2] = Math.max(lines[listed], end - LINE_BYTES);
+            lines[listed + 3] = end;
+            listed += isFound ? LATER_LINES_MAX : 0;
         }
-        loadStarts(found);
-        loadRests(keepCurrent(hints, probes));
+        loadLines(lines, listed);
+        for (int i = 0; i < probes; i++) {
+            boolean isKnown = addresses[i] != RepeatCache.NONE && cache.isCurrent(addresses[i], keys[i]);
+            values[i] = isKnown ? 0 : SlotTable.ABSENT;
+        }
     }
 
     /** Lets go of the tables. */
@@ -114,17 +131,6 @@ public final class Probes {
         mostUsed = Math.max(mostUsed, probes);
         count = 0;
         return probes;
-    }
-
-    private int keepCurrent(Hints hints, int probes) {
-        int kept = 0;
-        for (int i = 0; i < probes; i++) {
-            boolean isCurrent = values[i] != Hints.NONE && hints.isCurrent(addresses[i], values[i]);
-            cells[kept] = values[i];
-            kept += isCurrent ? 1 : 0;
-            values[i] = isCurrent ? 0 : SlotTable.ABSENT;
-        }
-        return kept;
     }
 
     private void loadValues(int probes) {

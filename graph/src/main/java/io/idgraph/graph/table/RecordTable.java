@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * heap.
  */
 public final class RecordTable implements Records {
-    public static final long NO_KEY = -1;
+    private static final long NO_KEY = -1;
 
     private static final int HEADER_BYTES = Long.BYTES;
     private static final int LENGTH_BITS = Long.SIZE - Keys.BITS;
@@ -49,8 +49,8 @@ public final class RecordTable implements Records {
 
     final SlotTable slots;
 
-    /** By which {@link Hints} knows it, from its first hint until it is cleared. */
-    int hintNumber = Hints.NONE;
+    /** By which the {@link RepeatCache} knows it, from its first entry until it is cleared. */
+    int cacheNumber = RepeatCache.NONE;
 
     private final Memory memory;
     private final SequenceLock lock;
@@ -190,7 +190,9 @@ public final class RecordTable implements Records {
         lock.beforeWrite();
         Native.putLong(cell, key << LENGTH_BITS | IN_USE | length);
         Native.write(cell + HEADER_BYTES, source, offset, length);
-        if (!fits) {
+        if (fits) {
+            forgetRepeats(key);
+        } else {
             repoint(key, old, cell >>> ALIGNMENT_BITS);
         }
     }
@@ -221,33 +223,33 @@ public final class RecordTable implements Records {
         }
     }
 
-    public boolean hasHints() {
-        return hintNumber != Hints.NONE;
+    public boolean knowsRepeats() {
+        return cacheNumber != RepeatCache.NONE;
     }
 
-    /** Lets {@link #followHint} find the record by this hash, for a while. */
-    public void hint(long hash, long key) {
-        long value = valueOf(key);
-        if (value > ON_HEAP) {
-            hintNumber = hasHints() ? hintNumber : memory.hints().join();
-            memory.hints().put(hintNumber, hash, key, cellOf(value));
-        }
+    /** Lets {@link #findRepeat} give the entry for these hashes, for a while. Its record must lie in a cell. */
+    public void rememberRepeat(long firstHash, long secondHash, int headBytes, RepeatCache.Entry entry) {
+        cacheNumber = knowsRepeats() ? cacheNumber : memory.repeats().join();
+        memory.repeats().put(cacheNumber, firstHash, secondHash, cellOf(valueOf(entry.key)), headBytes, entry);
     }
 
-    /** {@link #NO_KEY}, or the key of some record, most likely the one with this hint. Using it next takes no search. */
-    public long followHint(long hash) {
-        long cell = hasHints() ? memory.hints().find(hintNumber, hash) : Hints.NONE;
-        if (cell == Hints.NONE) {
-            return NO_KEY;
+    /** True only if the record has changed in nothing but {@link #patch}es and through views since it was remembered. */
+    public boolean findRepeat(long firstHash, long secondHash, RepeatCache.Entry into) {
+        long entry = knowsRepeats() ? memory.repeats().find(cacheNumber, firstHash, secondHash) : RepeatCache.NONE;
+        if (entry == RepeatCache.NONE) {
+            return false;
         }
-        remember(keyIn(Native.getLong(cell)), cell >>> ALIGNMENT_BITS);
-        return recentKey;
+        long cell = RepeatCache.cellOf(entry);
+        into.key = keyIn(Native.getLong(cell));
+        into.record.ofCell(cell + HEADER_BYTES, lengthAt(cell));
+        RepeatCache.read(entry, into);
+        return true;
     }
 
     /** See {@link Prefetch}. */
     public long prefetch(int depth) {
         return depth == 0
-                ? hintNumber + Prefetch.of(memory) + Prefetch.of(cellsBySize)
+                ? cacheNumber + Prefetch.of(memory) + Prefetch.of(cellsBySize)
                 : slots.size() + cellsBySize.length + lock.prefetch();
     }
 
@@ -363,9 +365,9 @@ public final class RecordTable implements Records {
         slots.clear();
         movedSinceTouch = -1;
         recentKey = NO_KEY;
-        if (hasHints()) {
-            hintNumber = Hints.NONE;
-            memory.hints().leave();
+        if (knowsRepeats()) {
+            cacheNumber = RepeatCache.NONE;
+            memory.repeats().leave();
         }
         for (CellStack cells : cellsBySize) {
             if (cells != null) {
@@ -412,6 +414,13 @@ public final class RecordTable implements Records {
     private void moved(long key, long value) {
         movedSinceTouch |= 1L << key;
         remember(key, value);
+        forgetRepeats(key);
+    }
+
+    private void forgetRepeats(long key) {
+        if (knowsRepeats()) {
+            memory.repeats().forget(key);
+        }
     }
 
     private void remember(long key, long value) {

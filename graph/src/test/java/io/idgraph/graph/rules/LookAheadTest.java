@@ -25,21 +25,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs the same events with a shared look-ahead and hints, and without. All the tenants have the same keys and
- * identifiers and one pool, so a hint that outlives its cell finds a profile that looks right.
+ * Runs the same events with a shared look-ahead and cache of repeats, and without. All the tenants have the same keys and
+ * identifiers and one pool, so an entry that outlives its cell finds a profile that looks right.
  */
 class LookAheadTest {
     private static final int TENANTS = 4;
     private static final int ROWS = 1_500;
 
     private final Memory memory = new Memory();
-    private final LookAhead lookAhead = new LookAhead(memory.hints());
+    private final LookAhead lookAhead = new LookAhead(memory.repeats());
     private final List<List<Identifier>> visits = new ArrayList<>();
     private SplittableRandom random;
     private int people;
     private long now = 1_767_225_600_000L;
 
-    private record Tenant(LocalTenant hinted, LocalTenant plain) {}
+    private record Tenant(LocalTenant cached, LocalTenant plain) {}
 
     static IntStream seeds() {
         return IntStream.rangeClosed(1, 8);
@@ -47,7 +47,7 @@ class LookAheadTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void hintsChangeNoOutcomeChangeOrRecord(int seed) {
+    void theCacheChangesNoOutcomeChangeOrRecord(int seed) {
         random = new SplittableRandom(seed);
         people = 2 << seed;
         List<Tenant> tenants =
@@ -55,17 +55,17 @@ class LookAheadTest {
         for (int row = 0; row < ROWS; row++) {
             int chosen = random.nextInt(TENANTS);
             if (random.nextInt(50) == 0) {
-                runRowDuringScanOf(tenants.get(chosen).hinted, tenants);
+                runRowDuringScanOf(tenants.get(chosen).cached, tenants);
             } else {
                 runRow(tenants);
             }
-            // The first lives to the end, which keeps the hints from being freed with the last table.
+            // The first lives to the end, which keeps the cache from being freed with the last table.
             if (chosen > 0 && random.nextInt(4 * seed) == 0) {
                 compareAndClose(tenants.get(chosen));
                 tenants.set(chosen, newTenant());
             }
         }
-        assertThat(memory.hints().hits()).isGreaterThan(ROWS);
+        assertThat(memory.repeats().hits()).isGreaterThan(ROWS);
         tenants.forEach(LookAheadTest::compareAndClose);
         assertThat(memory.usedBytes()).isZero();
     }
@@ -101,14 +101,14 @@ class LookAheadTest {
 
     private Tenant newTenant() {
         var tenant = new Tenant(new LocalTenant(new Keys(1), memory), new LocalTenant());
-        tenant.hinted.home.changePolicy(PolicyChange.NONE);
+        tenant.cached.home.changePolicy(PolicyChange.NONE);
         tenant.plain.home.changePolicy(PolicyChange.NONE);
         return tenant;
     }
 
     private static void compareAndClose(Tenant tenant) {
-        assertThat(tenant.hinted.state()).isEqualTo(tenant.plain.state());
-        tenant.hinted.close();
+        assertThat(tenant.cached.state()).isEqualTo(tenant.plain.state());
+        tenant.cached.close();
     }
 
     private void runRowDuringScanOf(LocalTenant scanned, List<Tenant> tenants) {
@@ -125,7 +125,7 @@ class LookAheadTest {
         List<EventBatch> batches = tenants.stream().map(_ -> batch()).toList();
         for (int i = 0; i < TENANTS && lookAhead.hasRoom(); i++) {
             if (random.nextInt(10) > 0) {
-                lookAhead.expect(tenants.get(i).hinted.home, tenants.get(i).hinted.slice, batches.get(i));
+                lookAhead.expect(tenants.get(i).cached.home, tenants.get(i).cached.slice, batches.get(i));
             }
         }
         lookAhead.fetch();
@@ -142,11 +142,11 @@ class LookAheadTest {
         var changes = new ByteWriter();
         for (int done = 0; done < batch.count(); ) {
             Decided piece = Rules.decideWith(
-                    lookAhead, tenant.hinted.home, tenant.hinted.slice, batch, done, 1L << random.nextInt(12));
+                    lookAhead, tenant.cached.home, tenant.cached.slice, batch, done, 1L << random.nextInt(12));
             outcomes.add(piece.outcomes());
             changes.raw(piece.changes());
             done += piece.eventCount();
-            if (tenant.hinted.home.isMidEvent()) {
+            if (tenant.cached.home.isMidEvent()) {
                 letAnotherTenantRun();
             }
         }

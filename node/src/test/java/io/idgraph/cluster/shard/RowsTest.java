@@ -43,7 +43,7 @@ class RowsTest {
                 assertThat(digestsOf(replica)).isEqualTo(digestsOf(prompt));
             }
         }
-        assertThat(prompt.memory.hints().hits()).isGreaterThan(1_000);
+        assertThat(prompt.memory.repeats().hits()).isGreaterThan(1_000);
     }
 
     @Test
