@@ -33,13 +33,10 @@ public final class BenchCommand implements Callable<Integer> {
     private static final int EXACT_SECONDS_MAX = 20;
     private static final List<String> BATCH_OPTIONS = List.of(
             "--partitions",
-            "--people-per-partition",
-            "--connections",
             "--at-least",
             "--members",
             "--check",
             "--pids",
-            "--by-person",
             "--events",
             "--batch",
             "--probes",
@@ -47,6 +44,7 @@ public final class BenchCommand implements Callable<Integer> {
             "--warm",
             "--cap",
             "--rehearsals");
+    private static final List<String> BACKFILL_OPTIONS = List.of("--people-per-partition", "--connections", "--by-person");
 
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();
@@ -56,18 +54,6 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--partitions", paramLabel = "N", description = "Of each new tenant. Default: ${DEFAULT-VALUE}.")
     private int partitions = 1;
-
-    @Option(
-            names = "--people-per-partition",
-            paramLabel = "N",
-            description = "Give larger tenants more partitions from the start.")
-    private int peoplePerPartition = Integer.MAX_VALUE;
-
-    @Option(
-            names = "--connections",
-            paramLabel = "N",
-            description = "Requests in flight. Default: 16, or 4 for a file.")
-    private @Nullable Integer connections;
 
     @Option(names = "--any-node", description = "Send to a random node, not to one that holds the tenant.")
     private boolean anyNode;
@@ -117,6 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     private int runForgetting() throws IOException {
         refuse(BATCH_OPTIONS, "is for --traffic steady or backfill, or --file");
+        refuse(BACKFILL_OPTIONS, "is for traffic that has a backfill");
         boolean churns = traffic.kind() == TrafficOptions.Kind.CHURN;
         double rate = traffic.rateOr(churns ? 50_000 : 1_000);
         int seconds = traffic.secondsOr(120);
@@ -142,10 +129,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private int runBatches() throws IOException {
-        int lanes = connections != null ? connections : traffic.isFile() ? 4 : 16;
-        if (lanes < 1 || partitions < 1 || peoplePerPartition < 1) {
-            throw new IllegalArgumentException("connections and partitions must be positive");
-        }
+        int lanes = traffic.connectionsOr(traffic.isFile() ? 4 : 16);
+        int peoplePerPartition = traffic.peoplePerPartition();
+        TrafficOptions.require(partitions > 0, "--partitions must be positive");
         Bench.Check how = chosenCheck();
         Plan plan = traffic.plan();
         return target.run(terminal, (api, ownPids, _) -> {

@@ -1,5 +1,11 @@
 package io.idgraph.cli.testing;
 
+import io.idgraph.testkit.http.Replicas;
+import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.field.Ledger;
+import io.idgraph.testkit.field.Backfiller;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
 import static io.idgraph.cli.testing.TrafficOptions.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -36,8 +42,8 @@ final class FieldOptions {
     @Option(
             names = "--shape",
             paramLabel = "SHAPE",
-            description = "What one request holds. mixed (the default): 50 ms of all tenants' events. tenant: 50 ms of"
-                    + " one tenant's. event: one event.")
+            description = "What one request holds. mixed (the default): 50 ms of all tenants' events. cell: 50 ms of"
+                    + " one cell's, for over 18 nodes. tenant: 50 ms of one tenant's. event: one event.")
     private FieldLoad.Shape shape = FieldLoad.Shape.MIXED;
 
     @Option(
@@ -61,11 +67,14 @@ final class FieldOptions {
     @Option(names = "--java-client", description = "Lookups go through the Java client, and may share requests.")
     private boolean javaClient;
 
+    @Mixin
+    private BackfillOptions backfill = new BackfillOptions();
+
     @Option(
-            names = "--spread",
-            paramLabel = "N",
-            description = "How many of the largest tenants are on several shards. Default: ${DEFAULT-VALUE}.")
-    private int spread = 24;
+            names = "--reconcile",
+            description = "Afterwards check each tenant's counts of events, identifiers and profiles. Nothing else may"
+                    + " write to them meanwhile. With several drivers, give it to each, and then to --merge.")
+    private boolean reconciles;
 
     @Option(
             names = "--warm-up",
@@ -106,44 +115,74 @@ final class FieldOptions {
 
     int run(TrafficOptions traffic, boolean anyNode, Target target, Terminal terminal) throws IOException {
         if (!toMerge.isEmpty()) {
-            return merge(terminal);
+            return merge(target, terminal);
         }
+        backfill.check(traffic);
         FieldLoad load = load(traffic, anyNode);
         Population population = traffic.population();
         if (dumpTo != null) {
-            dump(population, load, traffic.round(), dumpTo);
+            dump(traffic, load, dumpTo);
             return Exit.OK;
         }
         boolean timed = load.schedule().timed().isPositive();
         require(
                 !timed || load.schedule().drivers() == 1 || (start != null && traffic.round() > 0),
                 "several drivers need one --start, and a --round after a backfill with --seconds 0");
+        boolean isAlone = load.schedule().drivers() == 1;
+        require(!timed || backfill.isOfAllTenants(), "--only needs --seconds 0");
+        require(
+                !reconciles || timed || (isAlone && backfill.isOfAllTenants()),
+                "to reconcile a shared backfill, run one driver afterwards with --after-people as high as --people");
         return target.run(terminal, (api, _, _) -> {
-            var bench = new FieldBench(api, population, mix, terminal::remark);
-            // Its waits for a core, behind the threads that make events, would count as the cluster's.
-            bench.setUpLookupThreadsWith(() -> {
-                TimeSlice.shorten();
-                TimeSlice.raisePriority();
-            });
-            if (traffic.round() == 0) {
-                bench.backfill(spread, load.schedule().driver(), load.schedule().drivers());
-            }
-            if (!timed) {
-                return true;
-            }
-            var violations = new Violations();
-            Tally tally;
             try (Writer csv = waitsTo == null ? null : Files.newBufferedWriter(waitsTo)) {
-                tally = bench.run(load, traffic.round(), violations, csv == null ? WaitLog.NONE : WaitLog.to(csv));
+                WaitLog waits = csv == null ? WaitLog.NONE : WaitLog.to(csv);
+                if (traffic.round() == 0) {
+                    backfill.run(new Backfiller(api, terminal::remark), traffic, mix, timed ? WaitLog.NONE : waits);
+                }
+                if (!timed) {
+                    return !reconciles || reconcile(Ledger.ofBackfill(population, mix), api, terminal);
+                }
+                Tally tally = drive(api, traffic, load, waits, terminal);
+                boolean isSound = !reconciles || !isAlone || (reconcile(tally.ledger(), api, terminal) && compare(api, terminal));
+                return report(new FieldFigures(tally), terminal) && isSound;
             }
-            if (!violations.isEmpty()) {
-                violations.toString().lines().forEach(terminal::remark);
-            }
-            if (saveTo != null) {
-                Files.write(saveTo, tally.toJson());
-            }
-            return report(new FieldFigures(tally), terminal);
         });
+    }
+
+    private Tally drive(Api api, TrafficOptions traffic, FieldLoad load, WaitLog waits, Terminal terminal)
+            throws IOException {
+        var bench = new FieldBench(api, traffic.population(), mix, terminal::remark);
+        // Its waits for a core, behind the threads that make events, would count as the cluster's.
+        bench.setUpLookupThreadsWith(() -> {
+            TimeSlice.shorten();
+            TimeSlice.raisePriority();
+        });
+        if (reconciles) {
+            bench.keepLedger();
+        }
+        var violations = new Violations();
+        Tally tally = bench.run(load, traffic.round(), violations, waits);
+        if (!violations.isEmpty()) {
+            violations.toString().lines().forEach(terminal::remark);
+        }
+        if (saveTo != null) {
+            Files.write(saveTo, tally.toJson());
+        }
+        return tally;
+    }
+
+    private static boolean reconcile(Ledger ledger, Api api, Terminal terminal) throws IOException {
+        Ledger.Outcome outcome = ledger.reconcile(api);
+        outcome.wrong().forEach(terminal::remark);
+        terminal.say(new String(Json.bytes(Map.of("reconciled", outcome.figures())), UTF_8));
+        return outcome.wrong().isEmpty();
+    }
+
+    private static boolean compare(Api api, Terminal terminal) throws IOException {
+        terminal.remark("comparing the replicas");
+        List<String> differences = Replicas.differences(api);
+        differences.forEach(terminal::remark);
+        return differences.isEmpty();
     }
 
     private FieldLoad load(TrafficOptions traffic, boolean anyNode) {
@@ -151,7 +190,7 @@ final class FieldOptions {
         double lookups = lookupRate != null ? lookupRate : events * FieldTraffic.LOOKUPS_PER_EVENT;
         int seconds = traffic.secondsOr(DEFAULT_SECONDS);
         require(
-                events >= 0 && lookups >= 0 && seconds >= 0 && warmUpSeconds >= 0 && spread >= 0,
+                events >= 0 && lookups >= 0 && seconds >= 0 && warmUpSeconds >= 0,
                 "a rate or a count cannot be negative");
         require(events + lookups > 0, "field traffic needs a --rate or a --lookup-rate above 0");
         require(timeoutMillis == null || timeoutMillis > 0, "--timeout must be above 0");
@@ -169,7 +208,8 @@ final class FieldOptions {
                         Duration.ofSeconds(seconds)));
     }
 
-    private int merge(Terminal terminal) throws IOException {
+    private int merge(Target target, Terminal terminal) throws IOException {
+        require(!reconciles || target.isNamed(), "--merge --reconcile needs the cluster's --url or --dir");
         var tally = new Tally();
         for (Path file : toMerge) {
             byte[] saved = Files.readAllBytes(file);
@@ -179,18 +219,23 @@ final class FieldOptions {
                 throw new IOException(file + ": " + e.getMessage(), e);
             }
         }
-        return report(FieldFigures.ofWholeRun(tally), terminal) ? Exit.OK : Exit.FAILED;
+        FieldFigures figures = FieldFigures.ofWholeRun(tally);
+        int reconciled = reconciles
+                ? target.run(terminal, (api, _, _) -> reconcile(tally.ledger(), api, terminal) && compare(api, terminal))
+                : Exit.OK;
+        return report(figures, terminal) ? reconciled : Exit.FAILED;
     }
 
-    private void dump(Population population, FieldLoad load, int round, Path file) throws IOException {
+    private void dump(TrafficOptions traffic, FieldLoad load, Path file) throws IOException {
+        int round = traffic.round();
         FieldLoad.Schedule schedule = load.schedule();
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
-            var people = new KnownVisitors(population, mix);
+            KnownVisitors people = backfill.people(traffic, mix);
             for (long batch = schedule.driver(); round == 0 && batch < people.size(); batch += schedule.drivers()) {
                 out.write(people.batch(batch).events());
             }
             long seconds = schedule.warmUp().plus(schedule.timed()).toSeconds();
-            new FieldTraffic(population, mix, round, schedule.driver())
+            new FieldTraffic(traffic.population(), mix, round, schedule.driver())
                     .writeTo(out, Math.round(seconds * load.writes().perSecond() / schedule.drivers()));
         }
     }

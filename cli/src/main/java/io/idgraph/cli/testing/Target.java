@@ -57,9 +57,13 @@ public final class Target {
         scratch.defaultNodeOption(option);
     }
 
-    public int run(Terminal terminal, Test test) throws IOException {
+    boolean isNamed() {
         var given = command.commandLine().getParseResult();
-        if (given.hasMatchedOption("--url") || given.hasMatchedOption("--dir")) {
+        return given.hasMatchedOption("--url") || given.hasMatchedOption("--dir");
+    }
+
+    public int run(Terminal terminal, Test test) throws IOException {
+        if (isNamed()) {
             try (var api = new Api(connection.urls(), connection.key(), connection.caFile())) {
                 return test.passes(api, List.of(), Path.of("")) ? Exit.OK : Exit.FAILED;
             }

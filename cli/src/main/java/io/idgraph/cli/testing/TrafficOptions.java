@@ -30,7 +30,7 @@ final class TrafficOptions {
                     "field (the default): a backfill, then many tenants' events interleaved and single lookups, at a fixed rate. steady: a backfill, then full batches with 90%% repeats. backfill: full batches, all new. churn: new cookies that soon expire. erasures: to run beside field traffic.")
     private Kind kind = Kind.FIELD;
 
-    @Option(names = "--by-person", description = "Backfill each person's events together, which loads faster.")
+    @Option(names = "--by-person", description = "Backfill each person's events together, which loads faster. Field traffic's tenants then also grow in step, so that it can be cut short.")
     private boolean byPerson;
 
     @Option(
@@ -85,6 +85,18 @@ final class TrafficOptions {
             description = "The share of each tenant's steady events, from 0 to 1, that go to one link.")
     private double hotKeyShare;
 
+    @Option(
+            names = "--people-per-partition",
+            paramLabel = "N",
+            description = "Give larger tenants more partitions from the start.")
+    private int peoplePerPartition = Integer.MAX_VALUE;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Full batches in flight. Default: 16, or 4 for a file.")
+    private @Nullable Integer connections;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
 
@@ -135,9 +147,31 @@ final class TrafficOptions {
         return kind == Kind.FIELD && !isFile();
     }
 
+    long people() {
+        return people;
+    }
+
+    Backfill.Order order() {
+        return byPerson ? Backfill.Order.BY_PERSON : Backfill.Order.SCATTERED;
+    }
+
+    int connectionsOr(int otherwise) {
+        require(connections == null || connections > 0, "--connections must be positive");
+        return connections != null ? connections : otherwise;
+    }
+
+    int peoplePerPartition() {
+        require(peoplePerPartition > 0, "--people-per-partition must be positive");
+        return peoplePerPartition;
+    }
+
     Population population() {
+        return populationOf(people);
+    }
+
+    Population populationOf(long size) {
         int count = tenants != null ? tenants : isField() ? FIELD_TENANTS : BATCH_TENANTS;
-        return new Population(seed, prefix, count, people, largestTenant);
+        return new Population(seed, prefix, count, size, largestTenant);
     }
 
     Plan.Share share() {
@@ -180,8 +214,7 @@ final class TrafficOptions {
         }
         Duration time = seconds == null ? null : Duration.ofSeconds(seconds);
         Plan.Live live = kind == Kind.STEADY ? new Plan.Live(events, time, round, hotKeyShare) : null;
-        Backfill.Order order = byPerson ? Backfill.Order.BY_PERSON : Backfill.Order.SCATTERED;
-        return Plan.generated(population(), batchSize, share(), rates, round == 0 ? order : null, live);
+        return Plan.generated(population(), batchSize, share(), rates, round == 0 ? order() : null, live);
     }
 
     static void require(boolean condition, String message) {

@@ -115,7 +115,7 @@ final class EpochBenchmark {
                         tenant.arriving = new EventBatch.Builder().from(new Origin(1, 1_800_000_000_000L + serial)));
         for (int i = 0; i < EVENTS_PER_REQUEST; i++, events++) {
             FieldTraffic.Event event = traffic.nextEvent();
-            tenants.get(event.tenant()).add(event.visit().visitor(), event.step());
+            tenants.get(event.tenant().name()).add(event.visit().visitor(), event.step());
         }
         tenants.values().forEach(tenant -> tenant.waiting.add(tenant.arriving.finish()));
     }

@@ -54,7 +54,7 @@ public final class ChurnBench {
         this.api = api;
         this.directory = directory;
         this.seed = seed;
-        router = new Router(api);
+        router = new Router(api, List.of());
     }
 
     /** The rate climbs through the first fifth of the run. */

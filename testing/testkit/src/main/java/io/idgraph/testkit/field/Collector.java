@@ -1,5 +1,9 @@
 package io.idgraph.testkit.field;
 
+import io.idgraph.testkit.traffic.FieldTraffic;
+import io.idgraph.testkit.traffic.Tenant;
+import java.util.function.Function;
+import java.util.HashMap;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.idgraph.testkit.field.FieldLoad.Shape;
@@ -15,7 +19,6 @@ import io.idgraph.testkit.traffic.Visit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +41,8 @@ final class Collector {
     private static final int BACKLOG_SECONDS_MAX = 5;
 
     private record Result(long position, String status, String reason) {}
+
+    private record Attempt(List<Event> events, int bytes, long due, int earlierAttempts, URI node) {}
 
     private final Run run;
     private final AsyncApi api;
@@ -83,40 +88,55 @@ final class Collector {
         while (events.size() < count) {
             events.add(run.traffic().nextEvent());
         }
-        if (shape == Shape.TENANT) {
-            events.stream()
-                    .collect(Collectors.groupingBy(Event::tenant))
-                    .values()
-                    .forEach(part -> send(part, due, 0));
-        } else {
-            send(events, due, 0);
+        switch (shape) {
+            case TENANT -> sendApart(events, Tenant::name, due);
+            case CELL -> sendApart(events, run.router()::cellOf, due);
+            case MIXED, EVENT -> send(events, due, 0);
         }
     }
 
-    private void send(List<Event> events, long due, int attempt) {
-        var body = ByteBuffer.allocate(bytesOf(events));
-        events.forEach(event -> body.put(event.line()));
-        String tenant = events.getFirst().tenant();
-        boolean mixed = shape == Shape.MIXED;
-        URI node = mixed || attempt > 0 ? run.router().anyNode() : run.router().forWrites(tenant);
-        Request request = mixed ? Request.eventsOfManyTenants(body.array()) : Request.events(tenant, body.array());
+    private void sendApart(List<Event> events, Function<Tenant, ?> group, long due) {
+        events.stream()
+                .collect(Collectors.groupingBy(event -> group.apply(event.tenant())))
+                .values()
+                .forEach(part -> send(part, due, 0));
+    }
+
+    private void send(List<Event> events, long due, int earlierAttempts) {
+        byte[] body = run.traffic().linesOf(events);
+        Tenant tenant = events.getFirst().tenant();
+        Router router = run.router();
+        URI node = switch (shape) {
+            case MIXED -> router.anyNode();
+            case CELL -> router.anyNodeIn(router.cellOf(tenant));
+            case TENANT, EVENT -> earlierAttempts > 0 ? router.anyNode() : router.forWrites(tenant.name());
+        };
+        Request request = shape == Shape.MIXED || shape == Shape.CELL
+                ? Request.eventsOfManyTenants(body)
+                : Request.events(tenant.name(), body);
         Duration timeout = run.load().writes().timeout();
+        var attempt = new Attempt(events, body.length, due, earlierAttempts, node);
         long sent = System.nanoTime();
         run.send(
                 api,
                 node,
                 timeout == null ? request : request.within(timeout),
                 response -> timetable.guarded(() -> {
-                    int saved = answered(events, due, attempt, response);
-                    run.waits().add("write", sent, saved, events.size() - saved, node);
+                    int saved = answered(attempt, response);
+                    run.waits().add("write", sent, saved, events.size() - saved, "", node);
                 }));
     }
 
     /** Returns how many were saved. */
-    private int answered(List<Event> events, long due, int attempt, Response response) {
+    private int answered(Attempt attempt, Response response) {
+        List<Event> events = attempt.events();
         if (response.asksForRetry()) {
             run.tally().troubled("write", response);
-            retry(events, due, attempt);
+            if (response.status() != Response.OVERLOADED) {
+                events.forEach(event -> accountOf(event).sentInVain());
+            }
+            run.waits().add("retry", System.nanoTime(), 0, events.size(), "all " + response.status(), attempt.node());
+            retry(events, attempt);
             return 0;
         }
         long now = System.nanoTime();
@@ -124,33 +144,57 @@ final class Collector {
         if (results.size() != events.size()) {
             throw new UncheckedIOException(new IOException(events.size() + " events were answered " + response));
         }
-        var saved = new ArrayList<Event>(events.size());
         var again = new ArrayList<Event>();
+        var refusals = new HashMap<String, Integer>();
+        Tenant largest = null;
         for (int i = 0; i < events.size(); i++) {
+            Event event = events.get(i);
             Result result = results.get(i);
             if (result.status().equals("retry")) {
-                run.tally().troubled("event: " + result.reason(), 1);
-                again.add(events.get(i));
+                refused(event, result.reason());
+                refusals.merge(event.tenant().name() + " " + result.reason(), 1, Integer::sum);
+                again.add(event);
             } else {
-                saved.add(events.get(i));
-                acknowledged(events.get(i), result, now);
+                acknowledged(event, result, now);
+                largest = largest == null || event.tenant().rank() < largest.rank() ? event.tenant() : largest;
             }
         }
+        int saved = events.size() - again.size();
         if (run.window().times(now)) {
-            run.tally().add(Count.EVENTS, saved.size());
-            run.tally().add(Count.EVENT_BYTES, bytesOf(saved));
+            run.tally().add(Count.EVENTS, saved);
+            run.tally().add(Count.EVENT_BYTES, attempt.bytes() - run.traffic().linesOf(again).length);
         }
-        end(saved.size(), due, now - due);
+        if (largest != null) {
+            run.waits().add("ack", attempt.due(), saved, 0, largest.name(), attempt.node());
+        }
+        refusals.forEach((why, count) -> run.waits().add("retry", now, 0, count, why, attempt.node()));
+        end(saved, attempt.due(), now - attempt.due());
         if (!again.isEmpty()) {
-            retry(again, due, attempt);
+            retry(again, attempt);
         }
-        return saved.size();
+        return saved;
+    }
+
+    private void refused(Event event, String reason) {
+        run.tally().troubled("event: " + reason, 1);
+        if (reason.equals("unavailable")) {
+            accountOf(event).sentInVain();
+        }
+    }
+
+    private Ledger.Account accountOf(Event event) {
+        return run.positionsOf(event.tenant()).account;
     }
 
     private void acknowledged(Event event, Result result, long now) {
         if (!event.visit().allows(result.status()) || result.position() <= 0) {
             run.violated(Promise.EXPLICIT, event.visit().visitor() + " got " + result);
             return;
+        }
+        if (run.traffic().mix() == FieldTraffic.Mix.PLAIN) {
+            accountOf(event).saved(event.visit(), event.step());
+        } else {
+            accountOf(event).saved();
         }
         if (result.status().equals("applied")) {
             event.visit().applied(result.position(), event.step());
@@ -165,19 +209,21 @@ final class Collector {
         }
     }
 
-    private void retry(List<Event> events, long due, int attempt) {
-        if (System.nanoTime() - due > Run.RETRY_FOR.toNanos()) {
-            giveUp(events.size(), due);
+    private void retry(List<Event> events, Attempt last) {
+        if (System.nanoTime() - last.due() > Run.RETRY_FOR.toNanos()) {
+            events.forEach(event -> accountOf(event).givenUp());
+            giveUp(events.size(), last.due());
             return;
         }
-        long pause = Math.min(RETRY_PAUSE.toNanos() << attempt, RETRY_PAUSE_MAX.toNanos());
-        timetable.later(pause, () -> send(events, due, attempt + 1));
+        long pause = Math.min(RETRY_PAUSE.toNanos() << last.earlierAttempts(), RETRY_PAUSE_MAX.toNanos());
+        timetable.later(pause, () -> send(events, last.due(), last.earlierAttempts() + 1));
     }
 
     private void giveUp(int events, long due) {
         if (run.window().times(due)) {
             run.tally().add(Count.EVENTS_FAILED, events);
         }
+        run.waits().add("given_up", due, 0, events, "", null);
         end(events, due, Run.RETRY_FOR.toNanos());
     }
 
@@ -186,14 +232,6 @@ final class Collector {
             run.tally().of(Wait.ACK).recordValueWithCount(waitNanos, events);
         }
         timetable.ended(events);
-    }
-
-    private static int bytesOf(List<Event> events) {
-        int bytes = 0;
-        for (Event event : events) {
-            bytes += event.line().length;
-        }
-        return bytes;
     }
 
     private static List<Result> resultsOf(Response response) {

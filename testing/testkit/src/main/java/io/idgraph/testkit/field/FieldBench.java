@@ -8,19 +8,11 @@ import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.AsyncApi;
-import io.idgraph.testkit.http.ClusterView;
 import io.idgraph.testkit.http.Replicas;
 import io.idgraph.testkit.http.Request;
-import io.idgraph.testkit.load.BatchOrder;
-import io.idgraph.testkit.load.Driver;
-import io.idgraph.testkit.load.Load;
-import io.idgraph.testkit.load.Measurement;
-import io.idgraph.testkit.load.Observer;
 import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.KnownVisitors;
 import io.idgraph.testkit.traffic.Population;
-import io.idgraph.testkit.traffic.Tenant;
-import io.idgraph.testkit.traffic.Visitor;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -28,9 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** One driver of field traffic, from making the tenants to reading back. */
 public final class FieldBench {
@@ -42,14 +32,12 @@ public final class FieldBench {
     /** As in the Java client. */
     private static final Duration ROUTES_PERIOD = Duration.ofSeconds(5);
 
-    /** A spread tenant has this many slices for each node's worth of its traffic, and at least this many. */
-    private static final int SLICES_PER_NODE = 2;
-
     private final Api api;
     private final Population population;
     private final FieldTraffic.Mix mix;
     private final Consumer<String> progress;
     private Runnable lookupThreadSetUp = () -> {};
+    private boolean keepsLedger;
 
     public FieldBench(Api api, Population population, FieldTraffic.Mix mix, Consumer<String> progress) {
         this.api = api;
@@ -63,29 +51,26 @@ public final class FieldBench {
         lookupThreadSetUp = task;
     }
 
+    /**
+     * The first driver of a run then reads the tenants' counts before it. The caller reconciles them once all drivers
+     * have ended, and compares the replicas then too.
+     */
+    public void keepLedger() {
+        keepsLedger = true;
+    }
+
     public void backfill(int spread) throws IOException {
         backfill(spread, 0, 1);
     }
 
     /** Makes the tenants, with the {@code spread} largest on several shards, and sends one driver's share of their people. */
     public void backfill(int spread, int driver, int drivers) throws IOException {
-        List<Tenant> tenants = population.tenants();
-        double peoplePerNode = tenants.stream().mapToDouble(Tenant::people).sum()
-                / ClusterView.of(api.require(Request.cluster())).nodes().size();
-        progress.accept("making %,d tenants".formatted(tenants.size()));
-        Workers.forEach(IntStream.range(0, tenants.size()).boxed().toList(), CALLS_AT_ONCE, rank -> {
-            Tenant tenant = tenants.get(rank);
-            int slices = (int) Math.ceil(SLICES_PER_NODE * tenant.people() / peoplePerNode);
-            if (mix != FieldTraffic.Mix.PLAIN) {
-                api.require(Request.phoneRegion(tenant.name(), Visitor.PHONE_REGION));
-            }
-            api.require(Request.partitions(tenant.name(), rank < spread ? Math.max(SLICES_PER_NODE, slices) : 1));
-        });
-        var people = new KnownVisitors(population, mix);
-        var sent = new Measurement();
-        var share = new Load(people, BatchOrder.counting(driver, people.size(), drivers), 0, 0, Load.NO_LIMIT);
-        new Driver(api, new Driver.Settings(CALLS_AT_ONCE, true, false), Observer.NONE).run(share, sent);
-        progress.accept("backfilled %,d events in %.0f s".formatted(sent.events.sum(), sent.seconds()));
+        var backfiller = new Backfiller(api, progress);
+        backfiller.makeTenants(population, mix, spread, Integer.MAX_VALUE);
+        backfiller.send(
+                new KnownVisitors(population, mix),
+                new Backfiller.Pace(driver, drivers, Backfiller.USUAL_CONNECTIONS, 0),
+                WaitLog.NONE);
     }
 
     /** Sends this driver's share of one round of traffic, to tenants that have had their backfill. */
@@ -96,25 +81,29 @@ public final class FieldBench {
     public Tally run(FieldLoad load, int round, Violations violations, WaitLog waits) throws IOException {
         FieldLoad.Schedule schedule = load.schedule();
         var traffic = new FieldTraffic(population, mix, round, schedule.driver());
-        var positions = new ConcurrentHashMap<String, Run.Positions>();
-        var router = new Router(api);
+        var tally = new Tally();
+        var positions = new Run.Positions[population.tenants().size()];
+        var router = new Router(api, population.tenants());
         Workers.forEach(population.tenants(), CALLS_AT_ONCE, tenant -> {
             JsonNode info = api.require(Request.tenant(tenant.name())).json();
-            positions.put(tenant.name(), new Run.Positions(info.path("position").asLong()));
+            positions[tenant.rank()] =
+                    new Run.Positions(info.path("position").asLong(), tally.ledger().of(tenant.name()));
             router.learn(tenant.name(), info);
         });
-        var tally = new Tally();
+        if (keepsLedger && schedule.driver() == 0) {
+            tally.ledger().open(api, population);
+        }
         try (AsyncApi forWrites = api.async(WRITE_CONNECTIONS_PER_NODE);
                 AsyncApi forLookups = api.async(LOOKUP_CONNECTIONS_PER_NODE)) {
             forLookups.loop().execute(lookupThreadSetUp);
-            var run = new Run(load, traffic, Window.of(schedule), router, positions, tally, waits, violations);
+            var run = new Run(load, traffic, Window.of(schedule), router, List.of(positions), tally, waits, violations);
             var lookups = new LookupSender(
                     run, forLookups, load.lookups().way() == FieldLoad.Way.JAVA_CLIENT ? javaClient() : null);
             var senders = List.of(new Collector(run, forWrites, lookups::lookUpFresh).start(), lookups.start());
             watch(run, senders);
             senders.forEach(CompletableFuture::join);
             ReadBack.check(run, api);
-            if (schedule.driver() == 0) {
+            if (schedule.driver() == 0 && !keepsLedger) {
                 Replicas.differences(api).forEach(found -> run.violated(Promise.SAVED, found));
             }
         } catch (CompletionException e) {

@@ -10,6 +10,8 @@ public record FieldLoad(Writes writes, Lookups lookups, Schedule schedule) {
     public enum Shape {
         /** One request for all of a window's tenants. */
         MIXED,
+        /** One request for each cell's tenants, to a node of that cell, as the clients' writers send them. */
+        CELL,
         /** One request for each tenant of a window. */
         TENANT,
         /** One request for each event, sent as it happens. */

@@ -60,7 +60,7 @@ final class LookupSender {
     CompletableFuture<?> start() {
         return timetable.run(perSecond, run.phase(), due -> {
             Visit visit = run.traffic().nextLookup();
-            Run.Positions known = run.positionsOf(visit.visitor().tenant().name());
+            Run.Positions known = run.positionsOf(visit.visitor().tenant());
             long floor = load.atLeast() ? known.read : Math.max(known.read, known.acknowledged);
             begin(new Lookup(visit, floor, load.atLeast(), due, Wait.LOOKUP));
         });
@@ -91,7 +91,7 @@ final class LookupSender {
                 .resolveAsync(lookup.visit().visitor().cookie(), options)
                 .whenComplete((profile, failure) -> timetable.later(0, () -> {
                     if (failure == null) {
-                        accept(lookup, answerOf(profile, lookup));
+                        accept(lookup, answerOf(profile, lookup), null);
                     } else {
                         run.tally().troubled("lookup: " + failure.getClass().getSimpleName(), 1);
                         giveUp(lookup);
@@ -112,7 +112,7 @@ final class LookupSender {
                 : run.router().anyNode();
         Request request =
                 Request.resolve(lookup.tenant(), cookie, false, lookup.atLeast() ? lookup.floor() : Read.LATEST);
-        Consumer<Response> answer = response -> timetable.guarded(() -> answered(lookup, response));
+        Consumer<Response> answer = response -> timetable.guarded(() -> answered(lookup, response, node));
         // The manual keeps the reading back of a write off a pipeline, since all behind it would wait for its slice.
         if (load.pipelined() && lookup.timedAs() == Wait.LOOKUP) {
             run.pipeline(api, node, request, answer);
@@ -121,7 +121,7 @@ final class LookupSender {
         }
     }
 
-    private void answered(Lookup lookup, Response response) {
+    private void answered(Lookup lookup, Response response, URI node) {
         if (response.isAnswer()) {
             JsonNode json = response.json();
             accept(
@@ -129,7 +129,7 @@ final class LookupSender {
                     new Answer(
                             json.path("as_of").asLong(),
                             json.path("version").asLong(),
-                            json.path("size").asInt()));
+                            json.path("size").asInt()), node);
         } else if (!response.asksForRetry()) {
             throw new UncheckedIOException(new IOException("a lookup was answered " + response));
         } else {
@@ -142,17 +142,17 @@ final class LookupSender {
         }
     }
 
-    private void accept(Lookup lookup, Answer answer) {
+    private void accept(Lookup lookup, Answer answer, @Nullable URI node) {
         long now = System.nanoTime();
         check(lookup, answer);
-        Run.Positions known = run.positionsOf(lookup.tenant());
+        Run.Positions known = run.positionsOf(lookup.visit().visitor().tenant());
         if (lookup.timedAs() == Wait.LOOKUP && answer.asOf() > known.read) {
             known.read = answer.asOf();
         }
         if (run.window().times(now)) {
             run.tally().add(Count.LOOKUPS, 1);
         }
-        run.waits().add(lookup.kind(), lookup.due(), 1, 0, lookup.tenant());
+        run.waits().add(lookup.kind(), lookup.due(), 1, 0, lookup.tenant(), node);
         end(lookup, now - lookup.due());
     }
 
@@ -180,7 +180,7 @@ final class LookupSender {
         if (run.window().times(lookup.due())) {
             run.tally().add(Count.LOOKUPS_FAILED, 1);
         }
-        run.waits().add(lookup.kind(), lookup.due(), 0, 1, lookup.tenant());
+        run.waits().add(lookup.kind(), lookup.due(), 0, 1, lookup.tenant(), null);
         end(lookup, Run.RETRY_FOR.toNanos());
     }
 

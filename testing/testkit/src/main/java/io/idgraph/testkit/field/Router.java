@@ -1,5 +1,6 @@
 package io.idgraph.testkit.field;
 
+import io.idgraph.testkit.traffic.Tenant;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.client.Routes;
 import io.idgraph.testkit.http.Api;
@@ -27,9 +28,13 @@ final class Router {
     private final Map<String, URI> leaders = new ConcurrentHashMap<>();
 
     private final Set<URI> silent = ConcurrentHashMap.newKeySet();
+    private final List<Tenant> tenants;
     private volatile Routes routes = Routes.NONE;
+    private volatile int[] cellsByRank;
 
-    Router(Api api) throws IOException {
+    Router(Api api, List<Tenant> tenants) throws IOException {
+        this.tenants = tenants;
+        this.cellsByRank = new int[tenants.size()];
         this.api = api;
         this.view = ClusterView.of(api.require(Request.cluster()));
         this.nodes = view.nodes().values().stream().map(ClusterView.Node::url).toList();
@@ -59,8 +64,19 @@ final class Router {
     }
 
     URI anyNode() {
-        List<URI> candidates = answering(nodes);
-        return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+        return anyOf(nodes);
+    }
+
+    int cellOf(Tenant tenant) {
+        return cellsByRank[tenant.rank()];
+    }
+
+    URI anyNodeIn(int cell) {
+        List<URI> inCell = routes.endpoints().stream()
+                .filter(endpoint -> endpoint.cell() == cell)
+                .map(Routes.Endpoint::url)
+                .toList();
+        return anyOf(inCell.isEmpty() ? nodes : inCell);
     }
 
     /** A spread tenant's go to any node, since its home is what limits it and should not parse as well. */
@@ -70,6 +86,11 @@ final class Router {
 
     URI forLookup(String tenant, String identifier) {
         return firstOf(routes.forLookup(tenant, identifier), tenant);
+    }
+
+    private URI anyOf(List<URI> all) {
+        List<URI> candidates = answering(all);
+        return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
     }
 
     private URI firstOf(List<URI> routed, String tenant) {
@@ -88,6 +109,9 @@ final class Router {
     private void take(Response answer) {
         if (answer.isOk()) {
             routes = Routes.parse(answer.body());
+            cellsByRank = tenants.stream()
+                    .mapToInt(tenant -> routes.cellOf(tenant.name()).orElse(0))
+                    .toArray();
         }
     }
 }

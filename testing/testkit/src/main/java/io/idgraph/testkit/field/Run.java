@@ -1,5 +1,7 @@
 package io.idgraph.testkit.field;
 
+import io.idgraph.testkit.traffic.Tenant;
+import java.util.List;
 import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
@@ -9,8 +11,6 @@ import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.traffic.FieldTraffic;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /** What the senders of one driver share. */
@@ -19,7 +19,7 @@ record Run(
         FieldTraffic traffic,
         Window window,
         Router router,
-        Map<String, Positions> positions,
+        List<Positions> positions,
         Tally tally,
         WaitLog waits,
         Violations violations) {
@@ -28,19 +28,21 @@ record Run(
 
     private static final Duration TRAVEL_TIME = Duration.ofMillis(250);
 
-    /** How far one tenant's log is known to reach. Each field has one writer. */
+    /** How far one tenant's log is known to reach, and what it was sent. Each field has one writer. */
     static final class Positions {
         volatile long acknowledged;
         volatile long read;
+        final Ledger.Account account;
 
-        Positions(long position) {
+        Positions(long position, Ledger.Account account) {
+            this.account = account;
             acknowledged = position;
             read = position;
         }
     }
 
-    Positions positionsOf(String tenant) {
-        return Objects.requireNonNull(positions.get(tenant));
+    Positions positionsOf(Tenant tenant) {
+        return positions.get(tenant.rank());
     }
 
     /** A node that gives no answer, within the writes' timeout if they have one, is avoided until it answers again. */

@@ -54,11 +54,16 @@ public final class Tally {
     private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
     private final Map<Wait, Histogram> waits = new EnumMap<>(Wait.class);
     private final Map<String, Long> troubles = new ConcurrentSkipListMap<>();
+    private final Ledger ledger = new Ledger();
 
     public Tally() {
         for (Wait wait : Wait.values()) {
             waits.put(wait, new SynchronizedHistogram(SIGNIFICANT_DIGITS));
         }
+    }
+
+    public Ledger ledger() {
+        return ledger;
     }
 
     public byte[] toJson() {
@@ -70,7 +75,7 @@ public final class Tally {
             int length = histogram.encodeIntoCompressedByteBuffer(buffer);
             histograms.put(wait, Arrays.copyOf(buffer.array(), length));
         });
-        return Json.bytes(Map.of("counts", numbers, "waits", histograms, "troubles", troubles));
+        return Json.bytes(Map.of("counts", numbers, "waits", histograms, "troubles", troubles, "ledger", ledger.asMap()));
     }
 
     /** Adds what another driver saved with {@link #toJson}. */
@@ -86,6 +91,7 @@ public final class Tally {
             }
             saved.required("troubles")
                     .forEachEntry((trouble, times) -> troubles.merge(trouble, times.asLong(), Long::sum));
+            ledger.add(saved.path("ledger"));
         } catch (DataFormatException | RuntimeException e) {
             throw new IOException("it is not what --save writes", e);
         }

@@ -1,5 +1,6 @@
 package io.idgraph.testkit.load;
 
+import java.util.function.BiConsumer;
 import io.idgraph.testkit.Workers;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Span;
@@ -145,7 +146,8 @@ public final class Driver {
 
         private boolean write(Batch batch, Supplier<Batch> again, long dueNanos) throws IOException {
             long sent = System.nanoTime();
-            Answered answered = call(batch.tenant(), Request.events(batch.tenant(), batch.events()), false);
+            Answered answered = call(batch.tenant(), Request.events(batch.tenant(), batch.events()), false,
+(node, response) -> observer.attempted(batch.tenant(), batch.eventCount(), node, sent, response));
             if (!answered.response().isOk()) {
                 return false;
             }
@@ -171,18 +173,19 @@ public final class Driver {
         }
 
         private Answered lookUp(Observer.Lookup lookup, Request request) throws IOException {
-            Answered answered = call(lookup.tenant(), request, lookup.atLeast() != Read.LATEST);
+            Answered answered = call(lookup.tenant(), request, lookup.atLeast() != Read.LATEST, (_, _) -> {});
             observer.lookedUp(lookup, answered.span(), answered.response());
             return answered;
         }
 
-        private Answered call(String tenant, Request request, boolean toAnyNode) throws IOException {
+        private Answered call(String tenant, Request request, boolean toAnyNode, BiConsumer<URI, Response> attempted) throws IOException {
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             long overloadPause = RETRY_PAUSE.toNanos();
             while (true) {
                 URI node = toAnyNode ? api.anyNode() : routes.nodeFor(tenant);
                 Answered answered = attempt(node, request);
                 Response response = answered.response();
+                attempted.accept(node, response);
                 if (response.isAnswer()) {
                     return answered;
                 }

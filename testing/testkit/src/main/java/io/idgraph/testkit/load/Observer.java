@@ -1,5 +1,6 @@
 package io.idgraph.testkit.load;
 
+import java.net.URI;
 import io.idgraph.testkit.history.Span;
 import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.traffic.Batch;
@@ -15,6 +16,9 @@ public interface Observer {
     Observer NONE = new Observer() {};
 
     default void acknowledged(Batch batch, Supplier<Batch> again, Span span, Response response) throws IOException {}
+
+    /** Hears of each attempt to write, whatever its answer. */
+    default void attempted(String tenant, int events, URI node, long firstSentNanos, Response response) {}
 
     default void lookedUp(Lookup lookup, Span span, Response response) {}
 

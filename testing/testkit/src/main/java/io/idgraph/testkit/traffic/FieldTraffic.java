@@ -1,5 +1,6 @@
 package io.idgraph.testkit.traffic;
 
+import java.util.List;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.SplittableRandom;
@@ -51,10 +52,19 @@ public final class FieldTraffic {
         }
     }
 
-    /** An event of a visit, as a line of JSON. */
-    public record Event(Visit visit, Visit.Step step, byte[] line) {
-        public String tenant() {
-            return visit.visitor().tenant().name();
+    /** An event of a visit. It is spelt only when it is sent, straight into the request. */
+    public record Event(Visit visit, Visit.Step step, long ts) {
+        public Tenant tenant() {
+            return visit.visitor().tenant();
+        }
+
+        /** As JSON. */
+        public byte[] line() {
+            return spell(new Text(Visitor.EVENT_BYTES)).toBytes();
+        }
+
+        private Text spell(Text out) {
+            return visit.visitor().spellEvent(out, ts, step);
         }
     }
 
@@ -64,6 +74,7 @@ public final class FieldTraffic {
     private final Visit robot;
     private final SplittableRandom eventDice;
     private final SplittableRandom lookupDice;
+    private final Text lines = new Text(Visitor.EVENT_BYTES);
     private long ts;
 
     /** Each round and each driver has visits of its own, and a later round has later times. */
@@ -88,7 +99,18 @@ public final class FieldTraffic {
         Visit visit = isRobots(eventDice) ? robot : nextVisit();
         Visit.Step next = visit.nextStep();
         Visit.Step step = mix == Mix.REAL && RealVisits.namesCookieAlone(eventDice) ? Visit.Step.ANONYMOUS : next;
-        return new Event(visit, step, visit.visitor().event(++ts, step));
+        return new Event(visit, step, ++ts);
+    }
+
+    /** As JSON Lines. Only for the thread that draws events. */
+    public byte[] linesOf(List<Event> events) {
+        lines.clear();
+        events.forEach(event -> event.spell(lines));
+        return lines.toBytes();
+    }
+
+    public Mix mix() {
+        return mix;
     }
 
     private boolean isRobots(SplittableRandom dice) {
@@ -135,8 +157,12 @@ public final class FieldTraffic {
 
     private Visit newVisit(boolean isFirst) {
         Visitor known = KnownVisitors.any(population, eventDice);
-        long person = eventDice.nextInt(100) < NEWCOMER_PERCENT ? eventDice.nextLong() : known.person();
-        var visitor = new Visitor(known.tenant(), person, eventDice.nextLong());
+        boolean isNew = eventDice.nextInt(100) < NEWCOMER_PERCENT;
+        long person = isNew ? eventDice.nextLong() : known.person();
+        return visitOf(new Visitor(known.tenant(), person, eventDice.nextLong()), isFirst).ofNewcomer(isNew);
+    }
+
+    private Visit visitOf(Visitor visitor, boolean isFirst) {
         if (mix == Mix.REAL) {
             return RealVisits.draw(visitor, isFirst, eventDice);
         }

@@ -1,6 +1,7 @@
 package io.idgraph.testkit.traffic;
 
-import java.io.ByteArrayOutputStream;
+import java.util.function.ToIntFunction;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,16 +15,26 @@ public final class KnownVisitors implements Traffic {
     private record Slice(Tenant tenant, int first, int end, int firstBrowser, int endBrowser) {}
 
     private final Population population;
+    private final Backfill.Order order;
     private final boolean isReal;
     private final List<Slice> slices = new ArrayList<>();
 
     public KnownVisitors(Population population, FieldTraffic.Mix mix) {
+        this(population, mix, population.tenants(), _ -> 0, Backfill.Order.SCATTERED);
+    }
+
+    /**
+     * For some of the tenants, which already have {@code sent} people each. By person, they grow in step and each one's
+     * people come in order, so whatever has been sent is the backfill of a smaller population.
+     */
+    public KnownVisitors(Population population, FieldTraffic.Mix mix, List<Tenant> tenants, ToIntFunction<Tenant> sent, Backfill.Order order) {
         this.population = population;
+        this.order = order;
         isReal = mix == FieldTraffic.Mix.REAL;
-        int browsersAtOnce = isReal ? 1 : BROWSERS_EACH;
+        int browsersAtOnce = isReal && order == Backfill.Order.SCATTERED ? 1 : BROWSERS_EACH;
         int people = EVENTS_PER_BATCH / browsersAtOnce;
-        for (Tenant tenant : population.tenants()) {
-            for (int first = 0; first < tenant.people(); first += people) {
+        for (Tenant tenant : tenants) {
+            for (int first = sent.applyAsInt(tenant); first < tenant.people(); first += people) {
                 for (int browser = 0; browser < BROWSERS_EACH; browser += browsersAtOnce) {
                     slices.add(new Slice(
                             tenant,
@@ -33,6 +44,9 @@ public final class KnownVisitors implements Traffic {
                             browser + browsersAtOnce));
                 }
             }
+        }
+        if (order == Backfill.Order.BY_PERSON) {
+            slices.sort(Comparator.comparingDouble(slice -> (double) slice.first() / slice.tenant().people()));
         }
     }
 
@@ -49,17 +63,16 @@ public final class KnownVisitors implements Traffic {
 
     @Override
     public Batch batch(long number) {
-        Slice slice = slices.get(Scramble.shuffle((int) number, slices.size()));
-        var lines = new ByteArrayOutputStream();
+        Slice slice = slices.get(order == Backfill.Order.BY_PERSON ? (int) number : Scramble.shuffle((int) number, slices.size()));
+        var lines = new Text(EVENTS_PER_BATCH * Visitor.EVENT_BYTES);
         for (int person = slice.first(); person < slice.end(); person++) {
             for (int browser = slice.firstBrowser(); browser < slice.endBrowser(); browser++) {
                 Visitor visitor = Visitor.known(slice.tenant(), person, browser);
-                lines.writeBytes(visitor.event(
-                        Backfill.FIRST_TS, isReal ? RealVisits.stepOfBackfill(visitor) : Visit.Step.LOGIN));
+visitor.spellEvent(lines, Backfill.FIRST_TS, isReal ? RealVisits.stepOfBackfill(visitor) : Visit.Step.LOGIN);
             }
         }
         int events = (slice.end() - slice.first()) * (slice.endBrowser() - slice.firstBrowser());
-        return new Batch(slice.tenant().name(), lines.toByteArray(), events, List.of());
+        return new Batch(slice.tenant().name(), lines.toBytes(), events, List.of());
     }
 
     @Override

@@ -40,7 +40,7 @@ public final class Population {
                 divided -= size;
                 totalWeight -= weight(i);
             }
-            tenants.add(new Tenant(namePrefix + i, size, Scramble.mix(seed, i)));
+            tenants.add(new Tenant(namePrefix + i, i, size, Scramble.mix(seed, i)));
             total += size;
             peopleUpTo[i] = total;
         }

@@ -8,7 +8,7 @@ import java.util.List;
  * One tenant's people and the spelling of their identifiers. The values look random, but each is a
  * reversible code of its person's number, so any identifier tells who truly owns it.
  */
-public record Tenant(String name, int people, long key) {
+public record Tenant(String name, int rank, int people, long key) {
     /** What {@link #personOf} gives for a household's tablet, which is nobody's own. */
     public static final int SHARED = -1;
 

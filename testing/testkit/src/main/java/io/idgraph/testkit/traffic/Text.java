@@ -1,5 +1,8 @@
 package io.idgraph.testkit.traffic;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
@@ -7,6 +10,9 @@ import java.util.Arrays;
 /** Builds ASCII text straight into bytes. */
 final class Text {
     private static final byte[] DIGITS = bytes("0123456789abcdefghijklmnopqrstuv");
+
+    private static final VarHandle EIGHT_BYTES = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
 
     private byte[] buffer;
     private int length;
@@ -25,6 +31,18 @@ final class Text {
         return this;
     }
 
+    Text add(String ascii) {
+        int at = extend(ascii.length());
+        for (int i = 0; i < ascii.length(); i++) {
+            buffer[at + i] = (byte) ascii.charAt(i);
+        }
+        return this;
+    }
+
+    void clear() {
+        length = 0;
+    }
+
     Text add(char character) {
         int at = extend(1);
         buffer[at] = (byte) character;
@@ -32,7 +50,12 @@ final class Text {
     }
 
     Text hex(long value, int digits) {
-        return binaryDigits(value, digits, 4);
+        int rest = digits;
+        for (; rest >= Long.BYTES; rest -= Long.BYTES) {
+            int at = extend(Long.BYTES);
+            EIGHT_BYTES.set(buffer, at, eightHexDigits(value >>> (4 * (rest - Long.BYTES))));
+        }
+        return binaryDigits(value, rest, 4);
     }
 
     Text base32(long value, int digits) {
@@ -63,6 +86,15 @@ final class Text {
     @Override
     public String toString() {
         return new String(buffer, 0, length, US_ASCII);
+    }
+
+    /** Spells the low 32 bits all at once, since most of an event is hex. */
+    private static long eightHexDigits(long value) {
+        long nibbles = (value & 0xffff) | ((value & 0xffff0000L) << 16);
+        nibbles = (nibbles | (nibbles << 8)) & 0x00ff00ff00ff00ffL;
+        nibbles = (nibbles | (nibbles << 4)) & (0xf * EACH_BYTE);
+        long letters = ((nibbles + 6 * EACH_BYTE) >>> 4) & EACH_BYTE;
+        return nibbles + '0' * EACH_BYTE + ('a' - '0' - 10) * letters;
     }
 
     private Text binaryDigits(long value, int digits, int bits) {

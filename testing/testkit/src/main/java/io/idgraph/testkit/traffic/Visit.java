@@ -37,6 +37,7 @@ public final class Visit {
     private final Visitor visitor;
     private final Kind kind;
     private final boolean types;
+    private boolean isNewcomers;
     private int eventsBeforeSignIn;
     private long eventsLeft;
     private volatile long savedAt = NEVER;
@@ -63,6 +64,16 @@ public final class Visit {
 
     public Kind kind() {
         return kind;
+    }
+
+    /** Whether its person is not of the backfill, and has no other visit. */
+    public boolean isNewcomers() {
+        return isNewcomers;
+    }
+
+    Visit ofNewcomer(boolean is) {
+        isNewcomers = is;
+        return this;
     }
 
     /** From this position on, the cookie has a profile. */

@@ -9,6 +9,8 @@ import java.util.HexFormat;
 public record Visitor(Tenant tenant, long person, long browser) {
     public static final String PHONE_REGION = "GB";
 
+    static final int EVENT_BYTES = 256;
+
     private static final byte[] TENANT = Text.bytes("{\"tenant\":\"");
     private static final byte[] LINK = Text.bytes("\",\"op\":\"link\",\"id\":\"");
     private static final byte[] UNLINK = Text.bytes("\",\"op\":\"unlink\",\"id\":\"");
@@ -25,7 +27,6 @@ public record Visitor(Tenant tenant, long person, long browser) {
     private static final int TS_DIGITS = 13;
     private static final int LONG_DIGITS = 16;
     private static final int LOGIN_LONGS = 4;
-    private static final int EVENT_BYTES = 256;
 
     /** One of the browsers that the backfill brings for each person of a tenant. */
     public static Visitor known(Tenant tenant, int number, int browser) {
@@ -61,11 +62,10 @@ public record Visitor(Tenant tenant, long person, long browser) {
     }
 
     /** One line of JSON, which names its tenant. */
-    byte[] event(long ts, Visit.Step step) {
-        var out = new Text(EVENT_BYTES);
+    Text spellEvent(Text out, long ts, Visit.Step step) {
         long id = Scramble.mix(browser, ts);
         spellUuid(
-                out.add(TENANT).add(Text.bytes(tenant.name())).add(step == Visit.Step.UNLINK ? UNLINK : LINK),
+                out.add(TENANT).add(tenant.name()).add(step == Visit.Step.UNLINK ? UNLINK : LINK),
                 id,
                 Scramble.mix(id));
         spellCookie(out.add(TS).decimal(ts, TS_DIGITS).add(IDENTIFIERS));
@@ -79,7 +79,7 @@ public record Visitor(Tenant tenant, long person, long browser) {
                 typePhone(typeEmail(spellLogin(out.add(BETWEEN)).add(BETWEEN)).add(BETWEEN));
             case GUEST -> new Visitor(tenant, Scramble.mix(person, browser), browser).spellLogin(out.add(BETWEEN));
         }
-        return out.add(END).toBytes();
+        return out.add(END);
     }
 
     private Text spellCookie(Text out) {

@@ -113,14 +113,14 @@ class FieldBenchTest {
         run(Shape.MIXED, 0, 1, WaitLog.to(csv));
         List<String> lines = csv.toString().lines().toList();
         assertThat(lines)
-                .filteredOn(line -> line.matches("lookup,\\d{13},\\d+,1,0,t[01]"))
+                .filteredOn(line -> line.matches("lookup,\\d{13},\\d+,1,0,t[01]," + cluster.url()))
                 .hasSize(LOOKUPS);
         int each = EVENTS / WINDOWS;
         assertThat(lines)
-                .filteredOn(line -> line.endsWith(",0," + each + "," + cluster.url()))
+                .filteredOn(line -> line.endsWith(",0," + each + ",," + cluster.url()))
                 .hasSize(WINDOWS);
         assertThat(lines)
-                .filteredOn(line -> line.endsWith("," + each + ",0," + cluster.url()))
+                .filteredOn(line -> line.endsWith("," + each + ",0,," + cluster.url()))
                 .hasSize(WINDOWS);
     }
 

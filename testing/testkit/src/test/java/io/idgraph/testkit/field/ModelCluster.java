@@ -1,5 +1,7 @@
 package io.idgraph.testkit.field;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -29,6 +31,18 @@ final class ModelCluster implements AutoCloseable {
     volatile UnaryOperator<Event> tampering = event -> event;
     volatile Consumer<String> beforeCall = _ -> {};
     volatile boolean asksForEachEventTwice;
+
+    /** The first copy of each event is saved, yet answered {@code unavailable}. */
+    volatile boolean losesFirstAnswers;
+
+    /** Such events are acknowledged, and neither applied nor counted. */
+    volatile Predicate<Event> loses = _ -> false;
+
+    volatile Object routes = Map.of("error", "not_found");
+
+    /** The host that each request for many tenants named, with those tenants. */
+    final Map<String, Set<String>> tenantsByHost = new ConcurrentHashMap<>();
+
     volatile long readsBehindBy;
     volatile String replicas = "equal";
 
@@ -36,6 +50,7 @@ final class ModelCluster implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Map<String, Model> models = new HashMap<>();
     private final Set<String> eventIds = new HashSet<>();
+    private final Map<String, Long> eventCounts = new HashMap<>();
     private long position;
     private long readings;
 
@@ -63,6 +78,10 @@ final class ModelCluster implements AutoCloseable {
         String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
         String path = exchange.getRequestURI().getPath();
         beforeCall.accept(path);
+        if (path.equals("/v1/events")) {
+            Set<String> tenants = tenantsByHost.computeIfAbsent(exchange.getRequestHeaders().getFirst("host"), _ -> ConcurrentHashMap.newKeySet());
+            body.lines().forEach(line -> tenants.add(Json.parse(line.getBytes(StandardCharsets.UTF_8)).get("tenant").asText()));
+        }
         Object answer = answer(path, exchange.getRequestURI().getQuery(), body);
         byte[] bytes = answer instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : Json.bytes(answer);
         exchange.sendResponseHeaders(
@@ -76,7 +95,8 @@ final class ModelCluster implements AutoCloseable {
         return switch (path.substring(path.lastIndexOf('/'))) {
             case "/events" -> Map.of("results", body.lines().map(this::apply).toList());
             case "/resolve" -> resolve(path.split("/", -1)[3], query.split("[=&]", -1)[1]);
-            case "/routes" -> Map.of("error", "not_found");
+            case "/routes" -> routes;
+            case "/usage" -> Map.of("tenants", usage());
             case "/metrics" -> "process_cpu_time_ns_total " + ++readings + ".0E9\n";
             case "/cluster" ->
                 Map.of("nodes", List.of(Map.of("id", "a", "state", "up", "url", url())), "shards", List.of());
@@ -92,8 +112,21 @@ final class ModelCluster implements AutoCloseable {
             return Map.of("status", "retry", "reason", "overloaded");
         }
         Event event = tampering.apply(Answers.events(bytes).getFirst());
-        models.computeIfAbsent(json.get("tenant").asText(), _ -> new Model()).apply(++position, event);
+        position++;
+        if (!loses.test(event)) {
+            models.computeIfAbsent(json.get("tenant").asText(), _ -> new Model()).apply(position, event);
+            eventCounts.merge(json.get("tenant").asText(), 1L, Long::sum);
+        }
+        if (losesFirstAnswers && eventIds.add(json.get("id").asText())) {
+            return Map.of("status", "retry", "reason", "unavailable");
+        }
         return Map.of("status", "applied", "position", position);
+    }
+
+    private Map<String, Object> usage() {
+        var usage = new HashMap<String, Object>();
+        models.forEach((tenant, model) -> usage.put(tenant, Map.of("events", eventCounts.get(tenant), "identifiers", model.identifierCount(), "profiles", model.profiles().size())));
+        return usage;
     }
 
     private Object resolve(String tenant, String identifier) {
