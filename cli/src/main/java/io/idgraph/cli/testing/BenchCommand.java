@@ -44,7 +44,8 @@ public final class BenchCommand implements Callable<Integer> {
             "--warm",
             "--cap",
             "--rehearsals");
-    private static final List<String> BACKFILL_OPTIONS = List.of("--people-per-partition", "--connections", "--by-person");
+    private static final List<String> BACKFILL_OPTIONS =
+            List.of("--people-per-partition", "--connections", "--by-person");
 
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();

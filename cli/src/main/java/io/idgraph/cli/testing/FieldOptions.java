@@ -1,24 +1,22 @@
 package io.idgraph.cli.testing;
 
-import io.idgraph.testkit.http.Replicas;
-import io.idgraph.testkit.http.Api;
-import io.idgraph.testkit.field.Ledger;
-import io.idgraph.testkit.field.Backfiller;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
 import static io.idgraph.cli.testing.TrafficOptions.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.platform.system.TimeSlice;
+import io.idgraph.testkit.field.Backfiller;
 import io.idgraph.testkit.field.FieldBench;
 import io.idgraph.testkit.field.FieldFigures;
 import io.idgraph.testkit.field.FieldLoad;
+import io.idgraph.testkit.field.Ledger;
 import io.idgraph.testkit.field.Tally;
 import io.idgraph.testkit.field.WaitLog;
 import io.idgraph.testkit.history.Violations;
+import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.Json;
+import io.idgraph.testkit.http.Replicas;
 import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.KnownVisitors;
 import io.idgraph.testkit.traffic.Population;
@@ -31,7 +29,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that only field traffic has, and the running of it. */
@@ -143,7 +143,8 @@ final class FieldOptions {
                     return !reconciles || reconcile(Ledger.ofBackfill(population, mix), api, terminal);
                 }
                 Tally tally = drive(api, traffic, load, waits, terminal);
-                boolean isSound = !reconciles || !isAlone || (reconcile(tally.ledger(), api, terminal) && compare(api, terminal));
+                boolean isSound =
+                        !reconciles || !isAlone || (reconcile(tally.ledger(), api, terminal) && compare(api, terminal));
                 return report(new FieldFigures(tally), terminal) && isSound;
             }
         });
@@ -221,7 +222,8 @@ final class FieldOptions {
         }
         FieldFigures figures = FieldFigures.ofWholeRun(tally);
         int reconciled = reconciles
-                ? target.run(terminal, (api, _, _) -> reconcile(tally.ledger(), api, terminal) && compare(api, terminal))
+                ? target.run(
+                        terminal, (api, _, _) -> reconcile(tally.ledger(), api, terminal) && compare(api, terminal))
                 : Exit.OK;
         return report(figures, terminal) ? reconciled : Exit.FAILED;
     }

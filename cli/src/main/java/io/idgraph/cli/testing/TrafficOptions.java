@@ -30,7 +30,10 @@ final class TrafficOptions {
                     "field (the default): a backfill, then many tenants' events interleaved and single lookups, at a fixed rate. steady: a backfill, then full batches with 90%% repeats. backfill: full batches, all new. churn: new cookies that soon expire. erasures: to run beside field traffic.")
     private Kind kind = Kind.FIELD;
 
-    @Option(names = "--by-person", description = "Backfill each person's events together, which loads faster. Field traffic's tenants then also grow in step, so that it can be cut short.")
+    @Option(
+            names = "--by-person",
+            description =
+                    "Backfill each person's events together, which loads faster. Field traffic's tenants then also grow in step, so that it can be cut short.")
     private boolean byPerson;
 
     @Option(

@@ -1,9 +1,5 @@
 package io.idgraph.testkit.field;
 
-import io.idgraph.testkit.traffic.FieldTraffic;
-import io.idgraph.testkit.traffic.Tenant;
-import java.util.function.Function;
-import java.util.HashMap;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.idgraph.testkit.field.FieldLoad.Shape;
@@ -14,15 +10,19 @@ import io.idgraph.testkit.http.AsyncApi;
 import io.idgraph.testkit.http.Json;
 import io.idgraph.testkit.http.Request;
 import io.idgraph.testkit.http.Response;
+import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.FieldTraffic.Event;
+import io.idgraph.testkit.traffic.Tenant;
 import io.idgraph.testkit.traffic.Visit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 

@@ -86,8 +86,8 @@ public final class FieldBench {
         var router = new Router(api, population.tenants());
         Workers.forEach(population.tenants(), CALLS_AT_ONCE, tenant -> {
             JsonNode info = api.require(Request.tenant(tenant.name())).json();
-            positions[tenant.rank()] =
-                    new Run.Positions(info.path("position").asLong(), tally.ledger().of(tenant.name()));
+            positions[tenant.rank()] = new Run.Positions(
+                    info.path("position").asLong(), tally.ledger().of(tenant.name()));
             router.learn(tenant.name(), info);
         });
         if (keepsLedger && schedule.driver() == 0) {

@@ -1,9 +1,9 @@
 package io.idgraph.testkit.field;
 
-import io.idgraph.testkit.traffic.FieldTraffic;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.KnownVisitors;
 import io.idgraph.testkit.traffic.Population;
 import io.idgraph.testkit.traffic.Tenant;

@@ -129,7 +129,8 @@ final class LookupSender {
                     new Answer(
                             json.path("as_of").asLong(),
                             json.path("version").asLong(),
-                            json.path("size").asInt()), node);
+                            json.path("size").asInt()),
+                    node);
         } else if (!response.asksForRetry()) {
             throw new UncheckedIOException(new IOException("a lookup was answered " + response));
         } else {

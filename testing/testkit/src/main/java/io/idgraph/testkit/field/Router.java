@@ -1,12 +1,12 @@
 package io.idgraph.testkit.field;
 
-import io.idgraph.testkit.traffic.Tenant;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.client.Routes;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.ClusterView;
 import io.idgraph.testkit.http.Request;
 import io.idgraph.testkit.http.Response;
+import io.idgraph.testkit.traffic.Tenant;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

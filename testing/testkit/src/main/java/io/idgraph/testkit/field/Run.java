@@ -1,7 +1,5 @@
 package io.idgraph.testkit.field;
 
-import io.idgraph.testkit.traffic.Tenant;
-import java.util.List;
 import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
@@ -9,8 +7,10 @@ import io.idgraph.testkit.http.AsyncApi;
 import io.idgraph.testkit.http.Request;
 import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.traffic.FieldTraffic;
+import io.idgraph.testkit.traffic.Tenant;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What the senders of one driver share. */

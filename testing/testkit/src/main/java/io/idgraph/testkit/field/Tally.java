@@ -75,7 +75,8 @@ public final class Tally {
             int length = histogram.encodeIntoCompressedByteBuffer(buffer);
             histograms.put(wait, Arrays.copyOf(buffer.array(), length));
         });
-        return Json.bytes(Map.of("counts", numbers, "waits", histograms, "troubles", troubles, "ledger", ledger.asMap()));
+        return Json.bytes(
+                Map.of("counts", numbers, "waits", histograms, "troubles", troubles, "ledger", ledger.asMap()));
     }
 
     /** Adds what another driver saved with {@link #toJson}. */

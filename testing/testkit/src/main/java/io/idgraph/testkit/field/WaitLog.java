@@ -1,9 +1,9 @@
 package io.idgraph.testkit.field;
 
-import java.net.URI;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /** Lists every wait with the time of day, so that it can be set against a fault. Safe for any thread. */
@@ -36,7 +36,8 @@ public final class WaitLog {
         long began = unixMillis + (beganNanos - nanos) / 1_000_000;
         long waitMicros = (System.nanoTime() - beganNanos) / 1_000;
         try {
-            csv.write(kind + "," + began + "," + waitMicros + "," + done + "," + notDone + "," + subject + "," + (node == null ? "" : node) + "\n");
+            csv.write(kind + "," + began + "," + waitMicros + "," + done + "," + notDone + "," + subject + ","
+                    + (node == null ? "" : node) + "\n");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

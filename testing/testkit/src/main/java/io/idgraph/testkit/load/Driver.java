@@ -1,6 +1,5 @@
 package io.idgraph.testkit.load;
 
-import java.util.function.BiConsumer;
 import io.idgraph.testkit.Workers;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Span;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Runs loads. Each lane sends a batch, waits for its answer, then sends the batch's lookups. */
@@ -146,8 +146,11 @@ public final class Driver {
 
         private boolean write(Batch batch, Supplier<Batch> again, long dueNanos) throws IOException {
             long sent = System.nanoTime();
-            Answered answered = call(batch.tenant(), Request.events(batch.tenant(), batch.events()), false,
-(node, response) -> observer.attempted(batch.tenant(), batch.eventCount(), node, sent, response));
+            Answered answered = call(
+                    batch.tenant(),
+                    Request.events(batch.tenant(), batch.events()),
+                    false,
+                    (node, response) -> observer.attempted(batch.tenant(), batch.eventCount(), node, sent, response));
             if (!answered.response().isOk()) {
                 return false;
             }
@@ -178,7 +181,8 @@ public final class Driver {
             return answered;
         }
 
-        private Answered call(String tenant, Request request, boolean toAnyNode, BiConsumer<URI, Response> attempted) throws IOException {
+        private Answered call(String tenant, Request request, boolean toAnyNode, BiConsumer<URI, Response> attempted)
+                throws IOException {
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             long overloadPause = RETRY_PAUSE.toNanos();
             while (true) {

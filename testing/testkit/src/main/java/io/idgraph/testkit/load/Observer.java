@@ -1,10 +1,10 @@
 package io.idgraph.testkit.load;
 
-import java.net.URI;
 import io.idgraph.testkit.history.Span;
 import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.traffic.Batch;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -1,8 +1,8 @@
 package io.idgraph.testkit.traffic;
 
-import java.util.List;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +159,8 @@ public final class FieldTraffic {
         Visitor known = KnownVisitors.any(population, eventDice);
         boolean isNew = eventDice.nextInt(100) < NEWCOMER_PERCENT;
         long person = isNew ? eventDice.nextLong() : known.person();
-        return visitOf(new Visitor(known.tenant(), person, eventDice.nextLong()), isFirst).ofNewcomer(isNew);
+        return visitOf(new Visitor(known.tenant(), person, eventDice.nextLong()), isFirst)
+                .ofNewcomer(isNew);
     }
 
     private Visit visitOf(Visitor visitor, boolean isFirst) {

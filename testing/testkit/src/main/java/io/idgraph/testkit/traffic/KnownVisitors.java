@@ -1,10 +1,10 @@
 package io.idgraph.testkit.traffic;
 
-import java.util.function.ToIntFunction;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
 
 /** The backfill before field traffic: each person's login, linked to a few cookies. */
 public final class KnownVisitors implements Traffic {
@@ -27,7 +27,12 @@ public final class KnownVisitors implements Traffic {
      * For some of the tenants, which already have {@code sent} people each. By person, they grow in step and each one's
      * people come in order, so whatever has been sent is the backfill of a smaller population.
      */
-    public KnownVisitors(Population population, FieldTraffic.Mix mix, List<Tenant> tenants, ToIntFunction<Tenant> sent, Backfill.Order order) {
+    public KnownVisitors(
+            Population population,
+            FieldTraffic.Mix mix,
+            List<Tenant> tenants,
+            ToIntFunction<Tenant> sent,
+            Backfill.Order order) {
         this.population = population;
         this.order = order;
         isReal = mix == FieldTraffic.Mix.REAL;
@@ -46,7 +51,8 @@ public final class KnownVisitors implements Traffic {
             }
         }
         if (order == Backfill.Order.BY_PERSON) {
-            slices.sort(Comparator.comparingDouble(slice -> (double) slice.first() / slice.tenant().people()));
+            slices.sort(Comparator.comparingDouble(
+                    slice -> (double) slice.first() / slice.tenant().people()));
         }
     }
 
@@ -63,12 +69,14 @@ public final class KnownVisitors implements Traffic {
 
     @Override
     public Batch batch(long number) {
-        Slice slice = slices.get(order == Backfill.Order.BY_PERSON ? (int) number : Scramble.shuffle((int) number, slices.size()));
+        Slice slice = slices.get(
+                order == Backfill.Order.BY_PERSON ? (int) number : Scramble.shuffle((int) number, slices.size()));
         var lines = new Text(EVENTS_PER_BATCH * Visitor.EVENT_BYTES);
         for (int person = slice.first(); person < slice.end(); person++) {
             for (int browser = slice.firstBrowser(); browser < slice.endBrowser(); browser++) {
                 Visitor visitor = Visitor.known(slice.tenant(), person, browser);
-visitor.spellEvent(lines, Backfill.FIRST_TS, isReal ? RealVisits.stepOfBackfill(visitor) : Visit.Step.LOGIN);
+                visitor.spellEvent(
+                        lines, Backfill.FIRST_TS, isReal ? RealVisits.stepOfBackfill(visitor) : Visit.Step.LOGIN);
             }
         }
         int events = (slice.end() - slice.first()) * (slice.endBrowser() - slice.firstBrowser());

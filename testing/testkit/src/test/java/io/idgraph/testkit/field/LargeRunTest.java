@@ -63,7 +63,10 @@ class LargeRunTest {
         String first = "127.0.0.1:" + cluster.url().getPort();
         String second = "localhost:" + cluster.url().getPort();
         cluster.routes = Map.of(
-                "endpoints", List.of(Map.of("url", "http://" + first, "cell", 4), Map.of("url", "http://" + second, "cell", 7)),
+                "endpoints",
+                        List.of(
+                                Map.of("url", "http://" + first, "cell", 4),
+                                Map.of("url", "http://" + second, "cell", 7)),
                 "shards", List.of(List.of(0), List.of(1)),
                 "homes", Map.of("t0", 0, "t1", 1, "t2", 0),
                 "slots", Map.of(),
@@ -123,6 +126,7 @@ class LargeRunTest {
                 tenant -> population.tenants().get(tenant.rank()).people(),
                 Backfill.Order.BY_PERSON);
         new Backfiller(api, _ -> {}).send(rest, new Backfiller.Pace(0, 1, 2, 0), WaitLog.NONE);
-        assertThat(Ledger.ofBackfill(larger, Mix.PLAIN).reconcile(api).figures()).containsEntry("exact_in_events", 3L);
+        assertThat(Ledger.ofBackfill(larger, Mix.PLAIN).reconcile(api).figures())
+                .containsEntry("exact_in_events", 3L);
     }
 }

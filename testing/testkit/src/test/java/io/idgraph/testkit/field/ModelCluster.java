@@ -1,7 +1,5 @@
 package io.idgraph.testkit.field;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -21,9 +19,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A model for each tenant behind just enough HTTP for field traffic, with places to plant faults. */
@@ -79,8 +79,12 @@ final class ModelCluster implements AutoCloseable {
         String path = exchange.getRequestURI().getPath();
         beforeCall.accept(path);
         if (path.equals("/v1/events")) {
-            Set<String> tenants = tenantsByHost.computeIfAbsent(exchange.getRequestHeaders().getFirst("host"), _ -> ConcurrentHashMap.newKeySet());
-            body.lines().forEach(line -> tenants.add(Json.parse(line.getBytes(StandardCharsets.UTF_8)).get("tenant").asText()));
+            Set<String> tenants = tenantsByHost.computeIfAbsent(
+                    exchange.getRequestHeaders().getFirst("host"), _ -> ConcurrentHashMap.newKeySet());
+            body.lines()
+                    .forEach(line -> tenants.add(Json.parse(line.getBytes(StandardCharsets.UTF_8))
+                            .get("tenant")
+                            .asText()));
         }
         Object answer = answer(path, exchange.getRequestURI().getQuery(), body);
         byte[] bytes = answer instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : Json.bytes(answer);
@@ -114,7 +118,8 @@ final class ModelCluster implements AutoCloseable {
         Event event = tampering.apply(Answers.events(bytes).getFirst());
         position++;
         if (!loses.test(event)) {
-            models.computeIfAbsent(json.get("tenant").asText(), _ -> new Model()).apply(position, event);
+            models.computeIfAbsent(json.get("tenant").asText(), _ -> new Model())
+                    .apply(position, event);
             eventCounts.merge(json.get("tenant").asText(), 1L, Long::sum);
         }
         if (losesFirstAnswers && eventIds.add(json.get("id").asText())) {
@@ -125,7 +130,15 @@ final class ModelCluster implements AutoCloseable {
 
     private Map<String, Object> usage() {
         var usage = new HashMap<String, Object>();
-        models.forEach((tenant, model) -> usage.put(tenant, Map.of("events", eventCounts.get(tenant), "identifiers", model.identifierCount(), "profiles", model.profiles().size())));
+        models.forEach((tenant, model) -> usage.put(
+                tenant,
+                Map.of(
+                        "events",
+                        eventCounts.get(tenant),
+                        "identifiers",
+                        model.identifierCount(),
+                        "profiles",
+                        model.profiles().size())));
         return usage;
     }
 
