@@ -46,6 +46,19 @@ def test_link_unlink_and_erase_show_in_lookups_and_changes(shop: Tenant) -> None
     assert kinds == ["created", "grown", "split", "ended"]
 
 
+def test_a_lookup_lists_some_members_or_picks_one_profile(shop: Tenant) -> None:
+    shop.send([Event.link("login:ada", "device:old", ts=NOW - 3_600_000), link("login:ada", "device:new", "cookie:c")])
+    ada = shop.resolve("cookie:c", types=["device", "phone"], limit=1)
+    assert ada
+    assert (ada.size, ada.identifiers) == (4, ("device:new",))
+    assert shop.profile(ada.profile_id, types=["cookie"]).identifiers == ("cookie:c",)
+    assert shop.resolve_many(["login:ada"], types=["device"], limit=1) == [ada]
+    assert shop.resolve_strongest(["cookie:c", "login:ada"]).matched == "login:ada"
+    assert shop.resolve_strongest(["cookie:c", "login:new"], at_least=shop.position).profile is None
+    with pytest.raises(ValueError, match="list of at least one type"):
+        shop.resolve("cookie:c", types="device")
+
+
 def test_an_erasures_options_reach_the_node(shop: Tenant) -> None:
     erase = Event.erase("cookie:c1", id="e1", scope="identifier", suppress=True)
     results = shop.send([link("login:ada", "cookie:c1"), erase, Event.link("cookie:c1", ts=datetime.now(UTC))])

@@ -1,6 +1,6 @@
 """The client of idgraph, a distributed identity graph. Begin with `Client`."""
 
-from ._answers import Change, ChangePage, HeldPair, Ignored, Profile, Result
+from ._answers import Change, ChangePage, HeldPair, Ignored, Match, Profile, Result
 from ._client import Client
 from ._errors import IdgraphError, SendError
 from ._event import Event
@@ -15,6 +15,7 @@ __all__ = [
     "HeldPair",
     "IdgraphError",
     "Ignored",
+    "Match",
     "Profile",
     "Result",
     "SendError",

@@ -44,6 +44,19 @@ class Profile(Struct, frozen=True):
     redirected_from: str | None = None
 
 
+class Match(Struct, frozen=True):
+    """The one profile that stands for several identifiers, and the one of them that it was found by.
+
+    Both are None if none is known, or an unknown one is stronger than all that are. `conflict` says whether the known
+    ones have more than one profile.
+    """
+
+    as_of: int
+    profile: Profile | None
+    matched: str | None
+    conflict: bool
+
+
 class Change(Struct, frozen=True, rename={"from_ids": "from", "to_ids": "to"}):
     """An event's net effect on profiles."""
 

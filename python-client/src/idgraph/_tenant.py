@@ -6,7 +6,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from ._answers import ChangePage, Profile, Result
+from ._answers import ChangePage, Match, Profile, Result
 from ._backlog import checked_name
 from ._caller import Call, Caller, Kind
 from ._errors import IdgraphError, SendError
@@ -22,17 +22,31 @@ class _Resolved(msgspec.Struct):
     profiles: list[Profile | None]
 
 
-_Read = TypeVar("_Read", Profile, _Resolved)
+_Read = TypeVar("_Read", Profile, _Resolved, Match)
 _PROFILE = msgspec.json.Decoder(Profile).decode
 _RESOLVED = msgspec.json.Decoder(_Resolved).decode
+_MATCH = msgspec.json.Decoder(Match).decode
 _CHANGES = msgspec.json.Decoder(ChangePage).decode
+
+
+def _member_fields(members: bool, types: Sequence[str] | None, limit: int | None) -> dict[str, object]:
+    if isinstance(types, str) or (types is not None and not types):
+        raise ValueError("types is a list of at least one type, such as ['device']")
+    fields = {"members": members, "types": types, "limit": limit}
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _member_query(members: bool, types: Sequence[str] | None, limit: int | None) -> Query:
+    _member_fields(members, types, limit)
+    return {"members": members or None, "types": ",".join(types) if types else None, "limit": limit}
 
 
 class Tenant:
     """One tenant's graph, from `Client.tenant`. Thread-safe. Every call may raise `IdgraphError`.
 
     With `at_least`, any replica that has reached that position may answer a read. `deadline` is in seconds, and
-    replaces the client's `retry_for`.
+    replaces the client's `retry_for`. `types` lists only the members of those types, and `limit` only that many of each
+    type, the most recently seen first. Either implies `members`.
     """
 
     def __init__(self, name: str, caller: Caller, writer: Writer, positions: Positions) -> None:
@@ -60,12 +74,19 @@ class Tenant:
         return self._decide(Event.erase(*identifiers, id=id, suppress=suppress, if_one_person=if_one_person))
 
     def resolve(
-        self, identifier: str, *, members: bool = False, at_least: int | None = None, deadline: float | None = None
+        self,
+        identifier: str,
+        *,
+        members: bool = False,
+        types: Sequence[str] | None = None,
+        limit: int | None = None,
+        at_least: int | None = None,
+        deadline: float | None = None,
     ) -> Profile | None:
         """The identifier's profile, or None if it is unknown."""
 
         def request(position: int | None) -> Request[Profile]:
-            query: Query = {"identifier": identifier, "members": members or None, "at_least": position}
+            query: Query = {"identifier": identifier, **_member_query(members, types, limit), "at_least": position}
             return Request("GET", f"{self._path}/resolve", _PROFILE, query)
 
         try:
@@ -80,27 +101,44 @@ class Tenant:
         identifiers: Sequence[str],
         *,
         members: bool = False,
+        types: Sequence[str] | None = None,
+        limit: int | None = None,
         at_least: int | None = None,
         deadline: float | None = None,
     ) -> list[Profile | None]:
         """The profiles of up to 1,000 identifiers, in order and all read at one position."""
+        fields = {"identifiers": identifiers, **_member_fields(members, types, limit)}
+        return self._read(self._posted(fields, _RESOLVED), at_least, deadline).profiles if identifiers else []
 
-        def request(position: int | None) -> Request[_Resolved]:
-            body: dict[str, object] = {"identifiers": identifiers, "members": members}
-            if position is not None:
-                body["at_least"] = position
-            return Request("POST", f"{self._path}/resolve", _RESOLVED, body=msgspec.json.encode(body))
-
-        return self._read(request, at_least, deadline).profiles if identifiers else []
+    def resolve_strongest(
+        self,
+        identifiers: Sequence[str],
+        *,
+        members: bool = False,
+        types: Sequence[str] | None = None,
+        limit: int | None = None,
+        at_least: int | None = None,
+        deadline: float | None = None,
+    ) -> Match:
+        """One profile for a visitor's identifiers: that of the strongest."""
+        fields = {"identifiers": identifiers, "pick": "strongest", **_member_fields(members, types, limit)}
+        return self._read(self._posted(fields, _MATCH), at_least, deadline)
 
     def profile(
-        self, profile_id: str, *, members: bool = False, at_least: int | None = None, deadline: float | None = None
+        self,
+        profile_id: str,
+        *,
+        members: bool = False,
+        types: Sequence[str] | None = None,
+        limit: int | None = None,
+        at_least: int | None = None,
+        deadline: float | None = None,
     ) -> Profile:
         """The profile that an ID now leads to. An ID that was never issued is a 404, and one that has ended a 410."""
         path = f"{self._path}/profiles/{quote(profile_id, safe='')}"
 
         def request(position: int | None) -> Request[Profile]:
-            return Request("GET", path, _PROFILE, {"members": members or None, "at_least": position})
+            return Request("GET", path, _PROFILE, {**_member_query(members, types, limit), "at_least": position})
 
         return self._read(request, at_least, deadline)
 
@@ -114,6 +152,15 @@ class Tenant:
         page = self._caller.call(Call(request, way=lambda routes: routes.replicas(self.name))).value
         self._positions.observe(self.name, page.as_of)
         return page
+
+    def _posted(
+        self, fields: dict[str, object], decode: Callable[[bytes], _Read]
+    ) -> Callable[[int | None], Request[_Read]]:
+        def request(position: int | None) -> Request[_Read]:
+            body = fields if position is None else {**fields, "at_least": position}
+            return Request("POST", f"{self._path}/resolve", decode, body=msgspec.json.encode(body))
+
+        return request
 
     def _read(
         self,

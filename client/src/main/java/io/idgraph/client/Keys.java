@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
 public final class Keys {
     private final Function<Request, JsonNode> call;
 
-    /** Only {@link #create} gives the secret, {@code key}. */
+    /** Only {@link #create} gives the secret, {@code key}. {@code types} is empty unless it was made with some. */
     public record Key(
             String keyId,
             String scope,
             @Nullable String name,
             long createdAt,
-            @Nullable String key) {}
+            @Nullable String key,
+            List<String> types) {
+        public Key(String keyId, String scope, @Nullable String name, long createdAt, @Nullable String key) {
+            this(keyId, scope, name, createdAt, key, List.of());
+        }
+    }
 
     private record Revoked(@Nullable List<String> unconfirmedNodes) {}
 
@@ -46,6 +51,12 @@ public final class Keys {
     public Key create(String scope, String name, String requestId) {
         Map<String, String> fields = Map.of("scope", scope, "name", name, "request_id", requestId);
         return call(Request.of("POST", "keys").withJson(fields), Key.class);
+    }
+
+    /** Makes a {@code resolve} or {@code enrich} key that may list the members of these types, and no others. */
+    public Key createWithTypes(String scope, String name, List<String> types) {
+        return call(
+                Request.of("POST", "keys").withJson(Map.of("scope", scope, "name", name, "types", types)), Key.class);
     }
 
     /** Oldest first. */

@@ -25,7 +25,20 @@ public final class Tenant {
     record Wanted(
             List<String> identifiers,
             boolean members,
-            @Nullable Long atLeast) {}
+            @Nullable List<String> types,
+            @Nullable Integer limit,
+            @Nullable String pick,
+            @Nullable Long atLeast) {
+        Wanted(List<String> identifiers, boolean members, @Nullable Long atLeast) {
+            this(identifiers, members, null, null, null, atLeast);
+        }
+
+        static Request of(List<String> identifiers, Members members, @Nullable String pick, @Nullable Long atLeast) {
+            return Request.of("POST", "resolve")
+                    .withJson(new Wanted(
+                            identifiers, members.members(), members.types(), members.limit(), pick, atLeast));
+        }
+    }
 
     record Resolved(long asOf, List<@Nullable Profile> profiles) {}
 
@@ -203,11 +216,23 @@ public final class Tenant {
     }
 
     public List<Optional<Profile>> resolveAll(List<String> identifiers, boolean members, LookupOptions options) {
+        return resolveAll(identifiers, Members.of(members), options);
+    }
+
+    /** The identifier's profile with some of its members. */
+    public Optional<Profile> resolve(String identifier, Members members, LookupOptions options) {
+        return resolveAll(List.of(identifier), members, options).get(0);
+    }
+
+    /** One profile for a visitor's identifiers: that of the strongest. */
+    public Match resolveStrongest(List<String> identifiers, Members members, LookupOptions options) {
+        return read(
+                options, atLeast -> Wanted.of(identifiers, members, "strongest", atLeast), Match.class, Match::asOf);
+    }
+
+    public List<Optional<Profile>> resolveAll(List<String> identifiers, Members members, LookupOptions options) {
         Resolved answer = read(
-                options,
-                atLeast -> Request.of("POST", "resolve").withJson(new Wanted(identifiers, members, atLeast)),
-                Resolved.class,
-                Resolved::asOf);
+                options, atLeast -> Wanted.of(identifiers, members, null, atLeast), Resolved.class, Resolved::asOf);
         return answer.profiles().stream().map(Optional::<Profile>ofNullable).toList();
     }
 
@@ -217,7 +242,11 @@ public final class Tenant {
     }
 
     public Profile profile(String id, boolean members, LookupOptions options) {
-        Request request = Request.get("profiles", id).with("members", members);
+        return profile(id, Members.of(members), options);
+    }
+
+    public Profile profile(String id, Members members, LookupOptions options) {
+        Request request = members.addTo(Request.get("profiles", id));
         return read(options, atLeast -> request.with("at_least", atLeast), Profile.class, Profile::asOf);
     }
 

@@ -133,7 +133,12 @@ final class TenantRestore {
     }
 
     List<KeyEntry> keys() {
-        return isCopy() ? List.of() : origin.latest().keys();
+        int level = context.directory().level();
+        return isCopy()
+                ? List.of()
+                : origin.latest().keys().stream()
+                        .filter(key -> key.fitsLevel(level))
+                        .toList();
     }
 
     /** Whether the source may have events that are wanted, or erasures, of which neither the archive nor this cluster knows. */

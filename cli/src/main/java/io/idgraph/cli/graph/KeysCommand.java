@@ -7,6 +7,7 @@ import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Request;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,6 +68,13 @@ public final class KeysCommand {
                 description = "write, read, resolve, enrich, admin or metrics.")
         private String scope = "";
 
+        @Option(
+                names = "--types",
+                split = ",",
+                paramLabel = "TYPE",
+                description = "For resolve and enrich: the types of the members that it may list, such as device.")
+        private @Nullable List<String> types;
+
         @Option(names = "--name", paramLabel = "TEXT", description = "A reminder of what it is for.")
         private String name = "";
 
@@ -80,8 +88,11 @@ public final class KeysCommand {
         @Override
         Request request() {
             record Fields(
-                    String scope, String name, @Nullable String requestId) {}
-            return Request.of("POST", "keys").withJson(new Fields(scope, name, requestId));
+                    String scope,
+                    String name,
+                    @Nullable List<String> types,
+                    @Nullable String requestId) {}
+            return Request.of("POST", "keys").withJson(new Fields(scope, name, types, requestId));
         }
     }
 

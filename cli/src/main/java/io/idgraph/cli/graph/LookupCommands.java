@@ -4,9 +4,9 @@ import io.idgraph.client.Request;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -15,8 +15,8 @@ public final class LookupCommands {
     private LookupCommands() {}
 
     abstract static class Lookup extends OneCall {
-        @Option(names = "--members", description = "List the profile's identifiers.")
-        boolean members;
+        @Mixin
+        MemberOptions members = new MemberOptions();
 
         @Option(
                 names = "--at-least",
@@ -26,7 +26,7 @@ public final class LookupCommands {
         Long atLeast;
 
         Request withOptions(Request request) {
-            return request.with("members", members).with("at_least", atLeast);
+            return members.addTo(request).with("at_least", atLeast);
         }
     }
 
@@ -35,15 +35,21 @@ public final class LookupCommands {
         @Parameters(arity = "1..*", paramLabel = "IDENTIFIER", description = "Several are read at one position.")
         private List<String> identifiers = List.of();
 
+        @Option(
+                names = "--pick",
+                paramLabel = "strongest",
+                description = "Give one profile: the strongest identifier's, or none if that is unknown.")
+        private @Nullable String pick;
+
         @Override
         Request request() {
-            if (identifiers.size() == 1) {
+            if (identifiers.size() == 1 && pick == null) {
                 return withOptions(Request.get("resolve").with("identifier", identifiers.getFirst()));
             }
-            Map<String, Object> body = new LinkedHashMap<>(Map.of("identifiers", identifiers, "members", members));
+            Map<String, Object> body = new LinkedHashMap<>(Map.of("identifiers", identifiers));
+            body.put("pick", pick);
             body.put("at_least", atLeast);
-            body.values().removeIf(Objects::isNull);
-            return Request.of("POST", "resolve").withJson(body);
+            return Request.of("POST", "resolve").withJson(members.addTo(body));
         }
     }
 

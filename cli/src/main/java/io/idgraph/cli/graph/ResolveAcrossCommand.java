@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "resolve-across", description = "Find the profiles of identifiers of several tenants, in one call.")
@@ -22,8 +21,8 @@ public final class ResolveAcrossCommand implements Callable<Integer> {
             description = "Such as shop/login:ada. Those of one tenant are read at one position.")
     private List<String> lookups = List.of();
 
-    @Option(names = "--members", description = "List each profile's identifiers.")
-    private boolean members;
+    @Mixin
+    private MemberOptions members = new MemberOptions();
 
     @Mixin
     private Connection connection = new Connection();
@@ -33,8 +32,8 @@ public final class ResolveAcrossCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Map<String, Object> body = Map.of(
-                "lookups", lookups.stream().map(ResolveAcrossCommand::parse).toList(), "members", members);
+        Map<String, Object> body = members.addTo(Map.of(
+                "lookups", lookups.stream().map(ResolveAcrossCommand::parse).toList()));
         JsonNode answer =
                 connection.client().call(Request.of("POST", "v1", "resolve").withJson(body));
         terminal.show(answer);

@@ -9,6 +9,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
@@ -82,6 +83,13 @@ public interface IdentityService {
     /** {@link Query#resolve} by the shortest way. It is done on return if this node could answer by itself. */
     CompletableFuture<Resolution> resolve(
             TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast);
+
+    default CompletableFuture<Resolution> resolve(
+            TenantEntry tenant, List<Identifier> identifiers, MemberFilter members, long atLeast) {
+        return members.listsSome()
+                ? read(tenant, Query.resolve(identifiers, members), atLeast)
+                : resolve(tenant, identifiers, members.listsAny(), atLeast);
+    }
 
     /** For identifiers that have the {@link #fixedSpelling}. Null until the tenant has been read through this node. Any thread. */
     @Nullable

@@ -11,6 +11,7 @@ import io.idgraph.graph.answer.RetractionPage;
 import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Failure;
@@ -32,7 +33,7 @@ public final class Query<R> {
     private final BiConsumer<R, ByteWriter> resultWriter;
     private final Function<ByteReader, R> resultReader;
     private @Nullable List<Identifier> resolved;
-    private boolean withMembers;
+    private MemberFilter members = MemberFilter.NONE;
     private boolean canBeLong = true;
 
     private Query(
@@ -47,20 +48,27 @@ public final class Query<R> {
     }
 
     public static Query<Resolution> resolve(List<Identifier> identifiers, boolean members) {
-        var encoded =
-                Kind.RESOLVE.start().list(identifiers, Identifier::writeTo).bool(members);
+        return resolve(identifiers, MemberFilter.of(members));
+    }
+
+    public static Query<Resolution> resolve(List<Identifier> identifiers, MemberFilter members) {
+        var encoded = members.writeTo(Kind.RESOLVE.start().list(identifiers, Identifier::writeTo));
         var query =
                 new Query<>(encoded, ask -> ask.resolve(identifiers, members), Resolution::writeTo, Resolution::read);
         query.resolved = identifiers;
-        query.withMembers = members;
-        query.canBeLong = members;
+        query.members = members;
+        query.canBeLong = members.listsAny();
         return query;
     }
 
     public static Query<ProfileAnswer> profile(String id, boolean members) {
-        var encoded = Kind.PROFILE.start().string(id).bool(members);
+        return profile(id, MemberFilter.of(members));
+    }
+
+    public static Query<ProfileAnswer> profile(String id, MemberFilter members) {
+        var encoded = members.writeTo(Kind.PROFILE.start().string(id));
         var query = new Query<>(encoded, ask -> ask.profile(id, members), ProfileAnswer::writeTo, ProfileAnswer::read);
-        query.canBeLong = members;
+        query.canBeLong = members.listsAny();
         return query;
     }
 
@@ -109,8 +117,8 @@ public final class Query<R> {
 
     public static Query<?> read(ByteReader in) {
         return switch (in.constant(KINDS)) {
-            case RESOLVE -> resolve(in.list(Identifier::read), in.bool());
-            case PROFILE -> profile(in.string(), in.bool());
+            case RESOLVE -> resolve(in.list(Identifier::read), MemberFilter.read(in));
+            case PROFILE -> profile(in.string(), MemberFilter.read(in));
             case EXPLAIN -> explain(Identifier.read(in), Identifier.read(in));
             case LINKS -> links(Identifier.read(in));
             case HELD -> held(in.optional(Identifier::read), in.optional(ByteReader::string), in.smallVarint());
@@ -127,7 +135,7 @@ public final class Query<R> {
 
     /** The identifiers, if this only asks which profiles they are in. */
     public @Nullable List<Identifier> plainLookups() {
-        return withMembers ? null : resolved;
+        return members.listsAny() ? null : resolved;
     }
 
     /** Whether the answer can be far larger, or take far longer, than the question. */
@@ -142,7 +150,7 @@ public final class Query<R> {
 
     /** Null unless the result depends only on the members, IDs and versions of these identifiers' profiles. */
     public long @Nullable [] identifierKeys(Keys keys) {
-        return resolved == null ? null : keysOf(resolved, keys);
+        return resolved == null || members.readsSeenTimes() ? null : keysOf(resolved, keys);
     }
 
     public static long[] keysOf(List<Identifier> identifiers, Keys keys) {

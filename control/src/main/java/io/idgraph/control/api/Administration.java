@@ -48,7 +48,11 @@ public interface Administration {
      * tenant may be {@link KeyEntry#EVERY_TENANT}. The key is only ever for the tenant that this node knows by the name
      * at the moment of the call. Making a key again changes nothing, and fails with {@code CONFLICT} once it is revoked.
      */
-    CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name);
+    CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name, List<String> types);
+
+    default CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name) {
+        return createKey(tenant, hash, scope, name, List.of());
+    }
 
     /** Oldest first. */
     CompletableFuture<List<KeyEntry>> keys(String tenant);

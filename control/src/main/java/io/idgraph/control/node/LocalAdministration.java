@@ -175,9 +175,14 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
-    public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name) {
+    public CompletableFuture<KeyEntry> createKey(
+            String tenant, KeyHash hash, KeyScope scope, String name, List<String> types) {
         return Futures.attempt(() -> {
-            var key = new KeyEntry(hash, tenant, scope, directory.roughMillis(), name);
+            var key = new KeyEntry(hash, tenant, scope, directory.roughMillis(), name, types);
+            if (!key.fitsLevel(copy.catalog().level())) {
+                throw new ServiceException(
+                        Failure.CONFLICT, "a key can have types only after idgraph upgrade finalize");
+            }
             return link.askLeader(ControlRequest.CREATE_KEY, out -> key.writeTo(out.string(tenant)), deadline())
                     .thenApply(_ ->
                             Objects.requireNonNullElse(copy.catalog().keys().find(hash), key));

@@ -163,6 +163,7 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
     public List<KeyEntry> unknownAmong(List<KeyEntry> keys) {
         ApiKeys known = copy.catalog().keys();
         return keys.stream()
+                .filter(key -> key.fitsLevel(copy.catalog().level()))
                 .filter(key -> known.find(key.hash()) == null && known.findRevoked(key.id()) == null)
                 .toList();
     }

@@ -96,6 +96,7 @@ record LocalCensuses(CatalogCopy copy, ControlLink link, BooleanSupplier leadsCo
         ApiKeys known = copy.catalog().keys();
         List<List<Change>> batches = Stream.<Change>concat(
                         keys.stream()
+                                .filter(key -> key.fitsLevel(copy.catalog().level()))
                                 .filter(key -> known.find(key.hash()) == null && known.findRevoked(key.id()) == null)
                                 .map(Change.KeyCreated::new),
                         quotas.entrySet().stream().map(quota -> new Change.QuotaSet(quota.getKey(), quota.getValue())))

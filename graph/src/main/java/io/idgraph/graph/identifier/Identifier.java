@@ -31,6 +31,16 @@ public final class Identifier implements Comparable<Identifier> {
         return new Identifier(out.toBytes());
     }
 
+    /** A regular expression would cost a typed lookup as much as its tables do. */
+    public static boolean isType(String text) {
+        boolean valid = !text.isEmpty() && text.length() <= PackedIdentifier.TYPE_LENGTH_MAX;
+        for (int i = 0; valid && i < text.length(); i++) {
+            char c = text.charAt(i);
+            valid = (c >= 'a' && c <= 'z') || (i > 0 && (c == '_' || (c >= '0' && c <= '9')));
+        }
+        return valid;
+    }
+
     /** Copies the packed identifier that starts at {@code offset}. */
     public static Identifier at(byte[] bytes, int offset) {
         return new Identifier(Arrays.copyOfRange(bytes, offset, offset + PackedIdentifier.length(bytes, offset)));

@@ -47,6 +47,13 @@ public record ProfileView(
         }
     }
 
+    public static void write(ProfileIds ids, Profile profile, MemberFilter filter, ByteWriter out) {
+        List<Identifier> members = MemberSelection.of(profile, filter);
+        int start = PackedMembers.begin(writeHead(ids, profile, out).bool(true));
+        members.forEach(member -> member.writeTo(out));
+        PackedMembers.end(out, start, members.size());
+    }
+
     static ByteWriter writeHead(ProfileIds ids, Profile profile, ByteWriter out) {
         return out.string(ids.text(profile.id())).varint(profile.version()).varint(profile.size());
     }

@@ -4,6 +4,7 @@ import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
@@ -94,14 +95,16 @@ final class ProfileResponder {
             Detail detail, Profile profile, int member, IntList allFound, ByteReader arguments, ByteWriter out) {
         switch (detail) {
             case VIEW -> writeView(profile, false, out.bool(true));
-            case VIEW_WITH_MEMBERS -> {
+            case VIEW_WITH_MEMBERS, VIEW_WITH_SOME_MEMBERS -> {
                 membersListed += profile.size();
                 IdentifierList members = profile.members();
                 bytesListed += (long) members.byteSize() * profile.size() / members.slots();
                 boolean fits = membersListed <= MEMBERS_LISTED_MAX && bytesListed <= BYTES_LISTED_MAX;
                 out.bool(fits);
-                if (fits) {
+                if (fits && detail == Detail.VIEW_WITH_MEMBERS) {
                     writeView(profile, true, out);
+                } else if (fits) {
+                    ProfileView.write(new ProfileIds(slice.keys()), profile, MemberFilter.read(arguments), out);
                 }
             }
             case PATH -> {

@@ -42,6 +42,8 @@ public enum ReadOp {
         TALLY,
         /** The members found that have provisional links. */
         PROVISIONAL,
-        SUBJECT
+        SUBJECT,
+        /** Since level 3. */
+        VIEW_WITH_SOME_MEMBERS
     }
 }

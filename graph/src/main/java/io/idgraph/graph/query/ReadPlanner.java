@@ -13,6 +13,7 @@ import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.table.Keys;
@@ -58,11 +59,15 @@ public final class ReadPlanner {
 
     /** The result may also raise {@link AnswerTooLargeException}. */
     public ScatterGather<Resolution> resolve(List<Identifier> identifiers, boolean members) {
+        return resolve(identifiers, MemberFilter.of(members));
+    }
+
+    public ScatterGather<Resolution> resolve(List<Identifier> identifiers, MemberFilter members) {
         Rounds rounds = rounds();
         List<Finding<Optional<ProfileView>>> findings = new ArrayList<>(identifiers.size());
         CommonPosition asOf = new CommonPosition(rounds, findings, mayRemove);
-        if (hasLookupTable && !members) {
-            EntryFinder entries = new EntryFinder(rounds, () -> viewFinder(rounds, false));
+        if (hasLookupTable && !members.listsAny()) {
+            EntryFinder entries = new EntryFinder(rounds, () -> viewFinder(rounds, members));
             identifiers.forEach(identifier -> findings.add(entries.find(identifier)));
         } else {
             Finder<Optional<ProfileView>> finder = viewFinder(rounds, members);
@@ -76,6 +81,10 @@ public final class ReadPlanner {
     }
 
     public ScatterGather<ProfileAnswer> profile(String id, boolean members) {
+        return profile(id, MemberFilter.of(members));
+    }
+
+    public ScatterGather<ProfileAnswer> profile(String id, MemberFilter members) {
         Rounds rounds = rounds();
         return rounds.gather(new IdSearch(rounds, id, () -> viewFinder(rounds, members))::answer);
     }
@@ -152,10 +161,12 @@ public final class ReadPlanner {
     }
 
     /** A view is empty if it was left out because the reply had grown too large. */
-    private static Finder<Optional<ProfileView>> viewFinder(Rounds rounds, boolean members) {
+    private static Finder<Optional<ProfileView>> viewFinder(Rounds rounds, MemberFilter members) {
+        boolean isSome = members.listsSome();
         return new Finder<>(
                 rounds,
-                members ? Detail.VIEW_WITH_MEMBERS : Detail.VIEW,
+                isSome ? Detail.VIEW_WITH_SOME_MEMBERS : members.listsAny() ? Detail.VIEW_WITH_MEMBERS : Detail.VIEW,
+                isSome ? members.writeTo(new ByteWriter()).toBytes() : new byte[0],
                 in -> in.bool() ? Optional.of(ProfileView.read(in)) : Optional.empty());
     }
 

@@ -2,12 +2,14 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.NodeHealth;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.Application;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Rank;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Standstills.Standstill;
+import io.idgraph.server.intake.MemberFields;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Objects;
@@ -53,9 +55,11 @@ record Call(
         return Objects.requireNonNull(knownTenant);
     }
 
-    /** Gives back what was asked, if the caller's key allows that. */
-    boolean members(boolean asked) {
-        return Objects.requireNonNull(caller).allowMembers(asked);
+    /** Those that the query asks for. See {@link Tenants#allow}. */
+    MemberFilter members() {
+        String types = text("types");
+        return MemberFields.filterOf(
+                flag("members"), types == null ? null : List.of(types.split(",", -1)), number("limit", 1, 0));
     }
 
     <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {

@@ -4,8 +4,10 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.graph.event.Origin;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Rank;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -13,17 +15,24 @@ import org.jspecify.annotations.Nullable;
  * Whoever holds the key that came with a request.
  *
  * @param tenant null for a key for every tenant, which the cluster's admin key is too
+ * @param types see {@link KeyEntry}
  * @param account whose share of a node is used by a call that names no tenant
  */
-record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin, String account, KeyHash key) {
+record Caller(
+        @Nullable String tenant,
+        KeyScope scope,
+        boolean isClusterAdmin,
+        String account,
+        KeyHash key,
+        List<String> types) {
     static Caller clusterAdmin(KeyHash key) {
-        return new Caller(null, KeyScope.ADMIN, true, "(operator)", key);
+        return new Caller(null, KeyScope.ADMIN, true, "(operator)", key, List.of());
     }
 
     static Caller of(KeyEntry key) {
         return key.tenant().equals(KeyEntry.EVERY_TENANT)
-                ? new Caller(null, key.scope(), false, "(key " + key.id() + ")", key.hash())
-                : new Caller(key.tenant(), key.scope(), false, key.tenant(), key.hash());
+                ? new Caller(null, key.scope(), false, "(key " + key.id() + ")", key.hash(), key.types())
+                : new Caller(key.tenant(), key.scope(), false, key.tenant(), key.hash(), key.types());
     }
 
     Origin at(long receivedAt) {
@@ -60,12 +69,18 @@ record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin, S
         }
     }
 
-    /** Gives back what was asked, if that is allowed. */
-    boolean allowMembers(boolean asked) {
-        if (asked && !Access.READ.allows(scope)) {
+    /** Every lookup that lists members passes here. A key with types that names none gets its own. */
+    MemberFilter allow(MemberFilter asked) {
+        if (!asked.listsAny() || Access.READ.allows(scope)) {
+            return asked;
+        }
+        if (types.isEmpty()) {
             throw forbidden("a key with the scope " + textOf(scope) + " may not see members");
         }
-        return asked;
+        if (!types.containsAll(asked.types())) {
+            throw forbidden("this key may see only members of the types " + types);
+        }
+        return asked.types().isEmpty() ? new MemberFilter(types, asked.limit()) : asked;
     }
 
     static String textOf(KeyScope scope) {

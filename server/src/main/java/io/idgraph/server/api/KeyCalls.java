@@ -13,6 +13,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.MemberFields;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
     private static final Pattern REQUEST_ID =
             Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
 
+    private record Wish(KeyScope scope, String name, List<String> types) {}
+
     List<Route> routes() {
         List<Route> routes = new ArrayList<>(routesAt(Route.TENANT + "/keys", Access.TENANT_ADMIN));
         routes.addAll(routesAt("/v1/keys", Access.CLUSTER_ADMIN));
@@ -48,7 +51,7 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
     }
 
     private CompletableFuture<Response> create(Call call) {
-        JsonNode body = JsonBody.read(call, List.of("scope", "name", "request_id"));
+        JsonNode body = JsonBody.read(call, List.of("scope", "name", "types", "request_id"));
         KeyScope scope = Arrays.stream(KeyScope.values())
                 .filter(candidate ->
                         Caller.textOf(candidate).equals(body.path("scope").asText()))
@@ -66,18 +69,34 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
         JsonBody.require(
                 requestId == null || REQUEST_ID.matcher(requestId).matches(),
                 "request_id must be a random UUID (version 4), as from uuidgen -r");
+        var wish = new Wish(scope, name, typesIn(body, scope));
         if (requestId == null) {
-            return create(call, authenticator::newKey, scope, name);
+            return create(call, authenticator::newKey, wish);
         }
         return call.inTime(limit -> tenants.administration().within(limit).keySalt())
-                .thenCompose(salt -> create(call, () -> keyFor(call, salt, requestId, scope, name), scope, name));
+                .thenCompose(salt -> create(call, () -> keyFor(call, salt, requestId, wish), wish));
     }
 
-    private CompletableFuture<Response> create(Call call, Supplier<String> secret, KeyScope scope, String name) {
+    private static List<String> typesIn(JsonNode body, KeyScope scope) {
+        if (!body.hasNonNull("types")) {
+            return List.of();
+        }
+        JsonBody.require(
+                scope == KeyScope.RESOLVE || scope == KeyScope.ENRICH,
+                "only a key with the scope resolve or enrich can have types, since a read key can export everything");
+        JsonNode types = body.get("types");
+        JsonBody.require(
+                types.isArray() && types.valueStream().allMatch(JsonNode::isTextual),
+                "types must be an array of strings");
+        return MemberFields.checkedTypes(
+                types.valueStream().map(JsonNode::asText).toList());
+    }
+
+    private CompletableFuture<Response> create(Call call, Supplier<String> secret, Wish wish) {
         return onLoop(call, administration -> {
             String key = secret.get();
             return administration
-                    .createKey(ownerIn(call), KeyHash.of(key), scope, name)
+                    .createKey(ownerIn(call), KeyHash.of(key), wish.scope(), wish.name(), wish.types())
                     .thenApply(entry -> Response.json(json -> {
                                 json.writeStringField("key", key);
                                 write(json, entry);
@@ -87,11 +106,12 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
     }
 
     /** The salt and a tenant's seed are secret, so an admin whose own key is revoked cannot work this one out. */
-    private String keyFor(Call call, String salt, String requestId, KeyScope scope, String name) {
+    private String keyFor(Call call, String salt, String requestId, Wish wish) {
         TenantEntry tenant = tenants.administration().cachedTenant(ownerIn(call));
         String seed = tenant == null ? "" : Long.toString(tenant.seed());
+        String rights = wish.scope().name() + (wish.types().isEmpty() ? "" : wish.types());
         return Authenticator.keyFor(
-                call.request(), String.join(" ", salt, requestId, ownerIn(call), seed, scope.name(), name));
+                call.request(), String.join(" ", salt, requestId, ownerIn(call), seed, rights, wish.name()));
     }
 
     private CompletableFuture<Response> list(Call call) {
@@ -125,6 +145,7 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
         return CompletableFuture.completedFuture(Response.json(json -> {
             json.writeStringField("tenant", caller.tenant());
             json.writeStringField("scope", Caller.textOf(caller.scope()));
+            writeTypes(json, caller.types());
             json.writeBooleanField("cluster_admin", caller.isClusterAdmin());
             // It serves as sent_at, which only this node reads, but must date no event.
             if (health.sureMillis().isEmpty()) {
@@ -164,7 +185,14 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
     private static void write(JsonGenerator json, KeyEntry key) throws IOException {
         json.writeStringField("key_id", key.id());
         json.writeStringField("scope", Caller.textOf(key.scope()));
+        writeTypes(json, key.types());
         json.writeStringField("name", key.name().isEmpty() ? null : key.name());
         json.writeNumberField("created_at", key.createdMillis());
+    }
+
+    private static void writeTypes(JsonGenerator json, List<String> types) throws IOException {
+        if (!types.isEmpty()) {
+            JsonParts.texts(json, "types", types);
+        }
     }
 }

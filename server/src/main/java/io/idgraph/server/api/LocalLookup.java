@@ -150,8 +150,8 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
     @Override
     public boolean mayWait() {
         try {
-            return route.isGet() && !call.flag("members");
-        } catch (HttpError refused) {
+            return route.isGet() && !call.members().listsAny();
+        } catch (HttpError | MalformedJsonException refused) {
             return false;
         }
     }
@@ -169,7 +169,7 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
 
     private @Nullable Response ofOne(Known tenant) {
         long atLeast = call.atLeast();
-        if (atLeast == IdentityService.LATEST || call.flag("members")) {
+        if (atLeast == IdentityService.LATEST || call.members().listsAny()) {
             return null;
         }
         byte[] text = call.requiredBytes("identifier");
@@ -186,7 +186,7 @@ record LocalLookup(Call call, Route route, Workbench bench) implements Applicati
 
     private @Nullable Response ofMany(Known tenant, LookupRequest asked) {
         List<@Nullable Identifier> identifiers = asked.identifiers();
-        if (asked.members() || identifiers.size() > LOOKUPS_MAX) {
+        if (asked.members() || asked.spellings() != null || identifiers.size() > LOOKUPS_MAX) {
             return null;
         }
         bench.rows.begin(identifiers.size());

@@ -5,6 +5,7 @@ import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
@@ -43,8 +44,7 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
             // A placeholder is well formed, and unknown at every position.
             wanted = List.of();
         }
-        return resolve(call, tenant, wanted, call.flag("members"), call.atLeast())
-                .thenApply(LookupResults::ofOne);
+        return resolve(call, tenant, wanted, call.members(), call.atLeast()).thenApply(LookupResults::ofOne);
     }
 
     private CompletableFuture<Response> resolveMany(Call call, Tenant tenant) {
@@ -55,8 +55,11 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
                 .parse(call, length, () -> LookupRequest.parse(bytes, length, tenant.normaliser()))
                 .thenCompose(asked -> {
                     long atLeast = asked.atLeast().orElse(IdentityService.LATEST);
-                    return resolve(call, tenant, LookupRequest.valid(asked.identifiers()), asked.members(), atLeast)
-                            .thenApply(found -> LookupResults.of(asked.identifiers(), found, asked.members()));
+                    return resolve(call, tenant, LookupRequest.valid(asked.identifiers()), asked.filter(), atLeast)
+                            .thenApply(found -> asked.spellings() != null
+                                    ? Pick.among(asked.identifiers(), asked.spellings(), found)
+                                            .toResponse()
+                                    : LookupResults.of(asked.identifiers(), found, asked.members()));
                 });
     }
 
@@ -68,8 +71,8 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
     }
 
     private CompletableFuture<Resolution> resolve(
-            Call call, Tenant tenant, List<Identifier> identifiers, boolean wantsMembers, long atLeast) {
-        boolean members = call.members(wantsMembers);
+            Call call, Tenant tenant, List<Identifier> identifiers, MemberFilter asked, long atLeast) {
+        MemberFilter members = tenants.allow(call, asked);
         IdentityService service = tenants.serviceFor(call);
         return tenants.quotas()
                 .lookUp(

@@ -4,6 +4,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -37,7 +38,7 @@ final class MultiTenantLookups {
     private final RequestBody body;
     private final MultiTenantLookupRequest request;
     private final List<Lookup> lookups;
-    private final boolean members;
+    private final MemberFilter members;
     private final long timeoutMillis;
     private final LongParses longParses;
     private final MonotonicReads floors;
@@ -63,7 +64,7 @@ final class MultiTenantLookups {
         body = call.request().body();
         this.request = request;
         lookups = request.lookups();
-        members = call.members(request.members());
+        members = tenants.allow(call, request.filter());
         timeoutMillis = call.timeoutMillis();
         results = new LookupResults.Result[lookups.size()];
         Arrays.fill(results, new LookupResults.Failed(HttpError.unavailable(LATE)));
@@ -80,7 +81,8 @@ final class MultiTenantLookups {
         return call.request()
                 .within(timeoutMillis, Futures.all(reads))
                 // Copies, since late tenants go on writing while a long answer is sent.
-                .handle((_, _) -> LookupResults.ofTenants(List.of(results), new LinkedHashMap<>(positions), members));
+                .handle((_, _) ->
+                        LookupResults.ofTenants(List.of(results), new LinkedHashMap<>(positions), members.listsAny()));
     }
 
     private CompletableFuture<Void> read(String name, IntArrayList places) {
@@ -136,7 +138,7 @@ final class MultiTenantLookups {
 
     /** A default read is at the end of the log, so it shows which of the least positions lie beyond that. */
     private void take(String tenant, IntArrayList places, List<@Nullable Identifier> asked, Resolution found) {
-        if (members) {
+        if (members.listsAny()) {
             long bytes = heldBytes + JsonParts.heldBytes(found.profiles());
             body.reserve(bytes);
             heldBytes = bytes;

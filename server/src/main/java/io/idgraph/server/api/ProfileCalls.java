@@ -34,7 +34,7 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> profile(Call call) {
-        var query = Query.profile(call.parameters().getLast(), call.members(call.flag("members")));
+        var query = Query.profile(call.parameters().getLast(), tenants.allow(call, call.members()));
         return tenants.entry(call)
                 .thenCompose(tenant ->
                         tenants.quotas().lookUp(call, tenant, 1, () -> read(call, query, ProfileAnswer::asOf)))

@@ -2,13 +2,17 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.profile.MemberFilter;
+import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
@@ -143,5 +147,15 @@ record Tenants(IdentityService service, Administration administration, Monotonic
         return call.onLoop(() -> service.tenant(name)
                 .thenApply(entry -> meant().require(call, entry))
                 .thenCompose(entry -> service.spelling(entry).thenApply(spelling -> new Tenant(entry, spelling))));
+    }
+
+    /** What a lookup lists, given what it asks for. Throws if its key or the cluster's level does not allow that. */
+    MemberFilter allow(Call call, MemberFilter asked) {
+        MemberFilter allowed = Objects.requireNonNull(call.caller()).allow(asked);
+        if (allowed.listsSome()
+                && !Feature.TYPED_LOOKUPS.isOnAt(administration().level())) {
+            throw new HttpError(409, "conflict", "types and limit work only after idgraph upgrade finalize");
+        }
+        return allowed;
     }
 }

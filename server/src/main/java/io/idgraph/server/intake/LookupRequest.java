@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.Utf8;
+import io.idgraph.graph.profile.MemberFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,36 +16,55 @@ import org.jspecify.annotations.Nullable;
  * The body of a call that resolves many identifiers.
  *
  * @param identifiers null in place of an invalid one, which has no profile and is no reason to fail the others
+ * @param spellings the identifiers as they were sent, only if the call picks the strongest
  */
-public record LookupRequest(List<@Nullable Identifier> identifiers, boolean members, OptionalLong atLeast) {
+public record LookupRequest(
+        List<@Nullable Identifier> identifiers,
+        MemberFilter filter,
+        OptionalLong atLeast,
+        @Nullable List<String> spellings) {
     private static final int IDENTIFIERS_MAX = 1000;
     private static final String NEEDS_IDENTIFIERS = "identifiers must be an array of strings";
+    private static final String NEEDS_PICK = "pick must be \"strongest\"";
     private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
-    static final byte[] MEMBERS = "members".getBytes(US_ASCII);
+    private static final byte[] PICK = "pick".getBytes(US_ASCII);
     static final byte[] AT_LEAST = "at_least".getBytes(US_ASCII);
 
     /** Throws a {@link MalformedJsonException} or a {@link RequestTooLargeException}. */
     public static LookupRequest parse(byte[] body, int length, Normaliser normaliser) {
+        return parse(body, length, normaliser, null);
+    }
+
+    /** Only a body that turns out to pick is read again for its spellings. */
+    private static LookupRequest parse(
+            byte[] body, int length, Normaliser normaliser, @Nullable List<String> spellings) {
         JsonScanner json = openObject(body, length);
         List<@Nullable Identifier> identifiers = null;
-        boolean members = false;
+        var members = new MemberFields();
+        boolean picks = false;
         OptionalLong atLeast = OptionalLong.empty();
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
             if (json.textIs(IDENTIFIERS)) {
-                identifiers = readIdentifiers(json, normaliser);
-            } else if (json.textIs(MEMBERS)) {
-                members = readMembers(json);
+                identifiers = readIdentifiers(json, normaliser, spellings);
+            } else if (json.textIs(PICK)) {
+                picks = readPick(json);
             } else if (json.textIs(AT_LEAST)) {
                 atLeast = readAtLeast(json);
-            } else {
-                throw unknownField(json, "this call takes [identifiers, members, at_least]");
+            } else if (!members.read(json)) {
+                throw unknownField(json, "this call takes [identifiers, members, types, limit, pick, at_least]");
             }
         }
         json.expectEnd();
         if (identifiers == null) {
             throw new MalformedJsonException(NEEDS_IDENTIFIERS);
         }
-        return new LookupRequest(identifiers, members, atLeast);
+        return picks && spellings == null
+                ? parse(body, length, normaliser, new ArrayList<>())
+                : new LookupRequest(identifiers, members.filter(), atLeast, spellings);
+    }
+
+    public boolean members() {
+        return filter.listsAny();
     }
 
     public static List<Identifier> valid(List<@Nullable Identifier> identifiers) {
@@ -74,40 +94,55 @@ public record LookupRequest(List<@Nullable Identifier> identifiers, boolean memb
         }
     }
 
-    private static List<@Nullable Identifier> readIdentifiers(JsonScanner json, Normaliser normaliser) {
+    private static List<@Nullable Identifier> readIdentifiers(
+            JsonScanner json, Normaliser normaliser, @Nullable List<String> spellings) {
+        if (spellings != null) {
+            spellings.clear(); // The field may come twice.
+        }
         require(json.peek() == '[', NEEDS_IDENTIFIERS);
         List<@Nullable Identifier> identifiers = new ArrayList<>();
         for (boolean more = json.enterArray(); more; more = json.nextElement()) {
             require(json.peek() == '"', NEEDS_IDENTIFIERS);
             requireRoom(identifiers);
             json.readString();
+            if (spellings != null) {
+                spellings.add(textOf(json));
+            }
             boolean isValid = normaliser.normalise(json.text(), json.textStart(), json.textEnd()) == null;
             identifiers.add(isValid ? Identifier.at(normaliser.packed(), 0) : null);
         }
         return identifiers;
     }
 
-    static boolean readMembers(JsonScanner json) {
-        int first = json.peek();
-        require(first == 't' || first == 'f' || first == 'n', "members must be true or false");
-        json.skipValue();
-        return first == 't';
+    private static boolean readPick(JsonScanner json) {
+        if (json.peek() == 'n') {
+            json.skipValue();
+            return false;
+        }
+        require(json.peek() == '"', NEEDS_PICK);
+        json.readString();
+        require(textOf(json).equals("strongest"), NEEDS_PICK);
+        return true;
     }
 
     static OptionalLong readAtLeast(JsonScanner json) {
+        return readNumber(json, 0, "at_least must be a whole number, 0 or more");
+    }
+
+    static OptionalLong readNumber(JsonScanner json, long least, String rule) {
         boolean isNull = json.peek() == 'n';
         json.readRaw();
         if (isNull) {
             return OptionalLong.empty();
         }
-        long position;
+        long number;
         try {
-            position = Long.parseLong(textOf(json));
+            number = Long.parseLong(textOf(json));
         } catch (NumberFormatException notWhole) {
-            position = -1;
+            number = -1;
         }
-        require(position >= 0, "at_least must be a whole number, 0 or more");
-        return OptionalLong.of(position);
+        require(number >= least, rule);
+        return OptionalLong.of(number);
     }
 
     private static String textOf(JsonScanner json) {

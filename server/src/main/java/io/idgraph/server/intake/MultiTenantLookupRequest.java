@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.wire.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a call that resolves identifiers of many tenants. */
-public record MultiTenantLookupRequest(List<Lookup> lookups, boolean members) {
+public record MultiTenantLookupRequest(List<Lookup> lookups, MemberFilter filter) {
     private static final String NEEDS_LOOKUPS =
             "lookups must be an array of objects, each with a tenant and an identifier";
 
@@ -42,21 +43,23 @@ public record MultiTenantLookupRequest(List<Lookup> lookups, boolean members) {
     public static MultiTenantLookupRequest parse(byte[] body, int length) {
         JsonScanner json = LookupRequest.openObject(body, length);
         List<Lookup> lookups = null;
-        boolean members = false;
+        var members = new MemberFields();
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
             if (json.textIs(LOOKUPS)) {
                 lookups = readLookups(json);
-            } else if (json.textIs(LookupRequest.MEMBERS)) {
-                members = LookupRequest.readMembers(json);
-            } else {
-                throw LookupRequest.unknownField(json, "this call takes [lookups, members]");
+            } else if (!members.read(json)) {
+                throw LookupRequest.unknownField(json, "this call takes [lookups, members, types, limit]");
             }
         }
         json.expectEnd();
         if (lookups == null) {
             throw new MalformedJsonException(NEEDS_LOOKUPS);
         }
-        return new MultiTenantLookupRequest(lookups, members);
+        return new MultiTenantLookupRequest(lookups, members.filter());
+    }
+
+    public boolean members() {
+        return filter.listsAny();
     }
 
     /** In the order in which the tenants first come. */

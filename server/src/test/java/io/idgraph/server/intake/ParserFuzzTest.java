@@ -15,6 +15,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.simulated.Mutator;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -192,8 +193,9 @@ class ParserFuzzTest {
         }
         return new LookupRequest(
                 texts.valueStream().map(ParserFuzzTest::identifierOrNull).toList(),
-                members.booleanValue(),
-                hasPosition ? OptionalLong.of(atLeast.longValue()) : OptionalLong.empty());
+                MemberFilter.of(members.booleanValue()),
+                hasPosition ? OptionalLong.of(atLeast.longValue()) : OptionalLong.empty(),
+                null);
     }
 
     private static Identifier identifierOrNull(JsonNode text) {

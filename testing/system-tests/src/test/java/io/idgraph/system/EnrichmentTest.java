@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.client.Event;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Keys;
+import io.idgraph.client.LookupOptions;
+import io.idgraph.client.Members;
 import io.idgraph.client.Profile;
 import io.idgraph.client.Quota;
 import io.idgraph.client.Request;
@@ -154,5 +156,48 @@ class EnrichmentTest {
         return tenant.call(Request.get("resolve").with("identifier", identifier))
                 .path("profile_id")
                 .asText();
+    }
+
+    @Test
+    void aBiddersKeyListsItsTypesThroughTheClientAndTheCommand() {
+        Tenant tenant = SharedCluster.newTenant("bidding", Map.of("partitions", 3));
+        tenant.send(List.of(
+                Event.link(SEEN, "login:amy", "email:amy@shop.org", "device:old"),
+                Event.link(SEEN + 3_600_000, "login:amy", "device:new")));
+        Keys.Key key = tenant.keys().createWithTypes("resolve", "", List.of("device"));
+        Tenant bidder = SharedCluster.clientWith(key).tenant("bidding");
+        LookupOptions usual = LookupOptions.DEFAULT;
+
+        Profile amy =
+                bidder.resolve("device:old", Members.ALL.limitedTo(1), usual).orElseThrow();
+
+        assertThat(amy.identifiers()).containsExactly("device:new");
+        assertThat(bidder.profile(amy.profileId(), Members.ofTypes("device"), usual)
+                        .identifiers())
+                .hasSize(2);
+        assertThatThrownBy(() -> bidder.resolve("device:old", Members.ofTypes("email"), usual))
+                .hasMessageContaining("only members of the types");
+        assertThat(bidder.resolveStrongest(List.of("device:old", "login:amy"), Members.NONE, usual)
+                        .matched())
+                .isEqualTo("login:amy");
+        assertThat(bidder.resolveStrongest(List.of("device:old", "login:new"), Members.NONE, usual)
+                        .profile())
+                .isNull();
+        for (String command : List.of(
+                "resolve -t bidding login:amy",
+                "resolve -t bidding login:amy --pick strongest",
+                "profile -t bidding " + amy.profileId(),
+                "resolve-across bidding/login:amy")) {
+            assertThat(Run.onSharedCluster((command + " --types device,phone --limit 1").split(" "))
+                            .succeeded()
+                            .out())
+                    .contains("device:new")
+                    .doesNotContain("device:old", "email");
+        }
+        Run.onSharedCluster("keys create -t bidding --scope enrich --types device,idfa".split(" "))
+                .succeeded();
+        assertThat(tenant.keys().list())
+                .map(Keys.Key::types)
+                .containsExactly(List.of("device"), List.of("device", "idfa"));
     }
 }
