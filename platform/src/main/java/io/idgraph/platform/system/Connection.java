@@ -27,6 +27,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final @Nullable String dialedNode;
     private final PeerTimeouts timeouts;
     private final Events events;
+    private final PathCheck path;
     private final FrameReader reader = new FrameReader();
     private final CompletableFuture<Void> handshakeEnded = new CompletableFuture<>();
     private @Nullable Hello claimed;
@@ -80,6 +81,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.dialedNode = dialedNode;
         this.timeouts = timeouts;
         this.events = events;
+        path = new PathCheck(timeouts);
         channel.closeFuture().addListener(closed -> handshakeEnded.complete(null));
     }
 
@@ -133,6 +135,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             awaitsReceipt = true;
             send(new Frame(Frame.PING, new ByteWriter().i64(token).toBytes()));
         }
+    }
+
+    /** Called at each tick for as long as somebody relies on {@link #carriesWork}. */
+    void checkPath() {
+        if (isOpen() && path.tick()) {
+            awaitsReceipt = true;
+            idleTicks = 0;
+            send(new Frame(Frame.PING, new byte[PathCheck.PING_BYTES]));
+        }
+    }
+
+    boolean carriesWork() {
+        return isOpen() && path.isSound();
     }
 
     void tellOfVerdictAgainst(long rival) {
@@ -262,6 +277,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             events.receivedAddress(claimed.node(), frame);
         } else if (frame.kind() == Frame.PING) {
             send(new Frame(Frame.PONG, frame.body()));
+        } else if (frame.kind() == Frame.PONG && frame.body().length == PathCheck.PING_BYTES) {
+            path.echoed();
         } else if (frame.kind() == Frame.PONG) {
             events.answeredPing(claimed.node(), new ByteReader(frame.body()).i64());
         } else if (frame.kind() == Frame.VERDICT) {

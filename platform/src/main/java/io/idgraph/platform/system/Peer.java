@@ -35,6 +35,9 @@ final class Peer {
     @Nullable
     Connection renewed;
 
+    /** Whether a probe was sent since the last tick. */
+    boolean isProbed;
+
     boolean dialing;
     boolean flushDue;
     long nextSearchMillis;
@@ -62,6 +65,10 @@ final class Peer {
 
     boolean isConnected() {
         return connection != null && connection.isOpen();
+    }
+
+    boolean carriesWork() {
+        return connection != null && connection.carriesWork();
     }
 
     boolean hasMessages() {

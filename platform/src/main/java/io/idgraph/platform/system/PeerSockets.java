@@ -1,6 +1,7 @@
 package io.idgraph.platform.system;
 
 import io.idgraph.platform.LoopIds;
+import io.idgraph.platform.Problem;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -12,6 +13,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Opens peer sockets: plain ones that stay on loopback if the node listens there, and otherwise mutual TLS. */
@@ -25,6 +27,7 @@ final class PeerSockets {
     private final InetSocketAddress listening;
     private final PeerPort port;
     private final Trunks trunks;
+    private final HostNames names;
     private final int connectMillis;
     private final PeerCredentials credentials;
 
@@ -32,6 +35,7 @@ final class PeerSockets {
         this.loop = loop;
         this.listening = listening;
         this.trunks = new Trunks(credentials, timeouts);
+        this.names = new HostNames(InetAddress::getByName);
         this.connectMillis = timeouts.connectTicks() * timeouts.tickMillis();
         this.credentials = credentials;
         this.port = new PeerPort(
@@ -44,6 +48,7 @@ final class PeerSockets {
         listening = first.listening;
         port = first.port;
         trunks = first.trunks;
+        names = first.names;
         connectMillis = first.connectMillis;
         credentials = first.credentials;
     }
@@ -64,12 +69,17 @@ final class PeerSockets {
 
     /** The peer on this connection has shown the secret, and is welcome. */
     void proved(Channel channel, Hello peer, String localNode) {
+        names.remember(hostOf(peer.address()));
         if (channel instanceof TrunkStream stream) {
             trunks.proved(
                     stream.trunk(),
                     peer.address(),
                     LoopIds.nodeOf(peer.node()).compareTo(LoopIds.nodeOf(localNode)) < 0);
         }
+    }
+
+    List<Problem> problems() {
+        return names.problems();
     }
 
     long trunksDialed() {
@@ -148,11 +158,15 @@ final class PeerSockets {
         if (colon < 1) {
             throw new IOException(address + " is not host:port");
         }
-        InetAddress host = InetAddress.getByName(address.substring(0, colon));
+        InetAddress host = names.resolve(hostOf(address));
         if (!credentials.usesTls() && !host.isLoopbackAddress()) {
             throw new IOException("a node that listens on loopback only talks to loopback, not to " + address);
         }
         return new InetSocketAddress(host, Integer.parseInt(address.substring(colon + 1)));
+    }
+
+    private static String hostOf(String address) {
+        return address.substring(0, Math.max(0, address.lastIndexOf(':')));
     }
 
     private void prepare(Channel channel, boolean isDialer, Consumer<Channel> onChannel) {

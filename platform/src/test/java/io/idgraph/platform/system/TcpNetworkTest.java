@@ -133,6 +133,52 @@ class TcpNetworkTest {
     }
 
     @Test
+    void aProbeDoesNotPassAConnectionThatLosesLargePackets() throws Exception {
+        TestNode a = start("a", PATIENT);
+        TestNode b = start("b", PATIENT);
+        try (var path = new NarrowPath(b.port)) {
+            a.learn("b", path.port());
+            a.run(() -> a.network.sendExpress("b", Lane.REPLICATION, new byte[1]));
+            while (!path.stalled.isDone()) {
+                a.run(() -> a.network.sendExpress("b", Lane.REPLICATION, new byte[1]));
+                Thread.sleep(10);
+            }
+            while (b.inbox.stream().noneMatch(received -> received.lane() == Lane.CALLS)) {
+                a.run(() -> a.network.sendExpress("b", Lane.CALLS, new byte[1]));
+                Thread.sleep(10);
+            }
+
+            a.run(() -> {
+                a.network.sendExpress("b", Lane.REPLICATION, new byte[2]);
+                a.network.sendExpress("b", Lane.CALLS, new byte[2]);
+            });
+
+            TestNode.Received first = next(b.inbox);
+            while (first.message().length == 1) {
+                first = next(b.inbox);
+            }
+            assertThat(first.lane()).isEqualTo(Lane.CALLS);
+        }
+    }
+
+    @Test
+    void aProbePassesASoundConnectionsQueue() throws Exception {
+        TestNode a = start("a", PATIENT);
+        TestNode b = connected(a, "b", PATIENT);
+
+        for (boolean cameFirst = false; !cameFirst; ) {
+            a.run(() -> {
+                a.network.send("b", Lane.CALLS, new byte[4 << 20]);
+                a.network.sendExpress("b", Lane.REPLICATION, new byte[1]);
+            });
+            cameFirst = next(b.inbox).lane() == Lane.REPLICATION;
+            next(b.inbox);
+        }
+
+        assertThat(a.unreachable).isEmpty();
+    }
+
+    @Test
     void deliversToItselfLater() throws Exception {
         TestNode a = start("a", PATIENT);
 
