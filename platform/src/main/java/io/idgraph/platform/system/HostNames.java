@@ -21,6 +21,8 @@ final class HostNames {
     /** A peer may have moved, so a fresh answer is worth a short wait. */
     private static final long FRESH_WITHIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** A name that is no longer asked for may be a decommissioned node's. */
     private static final long REPORTED_NANOS = TimeUnit.MINUTES.toNanos(3);
 
@@ -43,7 +45,9 @@ final class HostNames {
         }
 
         boolean isFailing() {
-            return lookup.isDone() ? lookup.isCompletedExceptionally() : wasFailing;
+            return lookup.isDone()
+                    ? lookup.isCompletedExceptionally()
+                    : wasFailing || System.nanoTime() - askedAtNanos > SILENT_NANOS;
         }
     }
 
