@@ -93,7 +93,8 @@ public enum Method {
     LIST_STAND_IN_MEMBERS,
     /** Since level 3. */
     REPORT_LOOKUP_RANGES,
-    CONFIRM_SNAPSHOT;
+    CONFIRM_SNAPSHOT,
+    CLAIM_VIEWS;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {
@@ -106,7 +107,7 @@ public enum Method {
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {
         return switch (this) {
-            case READ, VIEW, PUBLISH, ASK_SLICE, ASK_HOME, LEASE_QUOTA -> true;
+            case READ, VIEW, CLAIM_VIEWS, PUBLISH, ASK_SLICE, ASK_HOME, LEASE_QUOTA -> true;
             default -> false;
         };
     }

@@ -35,7 +35,10 @@ public enum Feature {
     SHARD_GRANTS(Levels.THIRD),
 
     /** A lookup can list members by type and recency, and a key can be limited to some types. */
-    TYPED_LOOKUPS(Levels.THIRD);
+    TYPED_LOOKUPS(Levels.THIRD),
+
+    /** A node proves its default lookups by asking other nodes for their terms, and homes' leaders for many views at once. */
+    TERM_SURVEYS(Levels.THIRD);
 
     private final int since;
 
