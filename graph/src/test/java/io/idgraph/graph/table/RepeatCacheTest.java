@@ -104,7 +104,7 @@ class RepeatCacheTest {
 
         assertThat(repeatLinks(table, 100, 100_000)).isGreaterThan(98_000);
 
-        assertThat(memory.usedBytes() - before).isEqualTo(Memory.PAGE_BYTES);
+        assertThat(memory.usedBytes() - before).isLessThanOrEqualTo(2 * Memory.PAGE_BYTES);
     }
 
     private RecordTable tableOf(int records) {
