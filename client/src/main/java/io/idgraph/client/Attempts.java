@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class Attempts {
     private int made;
     private @Nullable IdgraphException doubt;
     private @Nullable String requestId;
+    private @Nullable Duration retryAfter;
 
     /** For a request that these share. They must have the same {@link #lastDeletion}. */
     static Attempts shared(List<Attempts> parts) {
@@ -60,6 +62,17 @@ final class Attempts {
         lastDeletion = deletion.number();
         made = 0;
         return true;
+    }
+
+    /** Their request was refused whole, and its caller does the waiting. */
+    void handBack(Duration pause) {
+        retryAfter = pause;
+    }
+
+    /** Null unless it was {@linkplain #handBack handed back}. */
+    @Nullable
+    Duration retryAfter() {
+        return retryAfter;
     }
 
     void failed(IdgraphException failure) {

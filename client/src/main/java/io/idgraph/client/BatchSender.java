@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -21,17 +22,17 @@ final class BatchSender {
     private record Results(List<Result> results) {}
 
     private final UnaryOperator<byte[]> exchange;
-    private final boolean handsBackOverQuota;
+    private final Predicate<IdgraphException> handsBack;
 
     /** The exchange posts a body of JSON Lines, and gives the answer's. */
     BatchSender(UnaryOperator<byte[]> exchange) {
-        this(exchange, false);
+        this(exchange, failure -> false);
     }
 
-    /** @param handsBackOverQuota whether a request that fails for a quota gives results that must be resent */
-    BatchSender(UnaryOperator<byte[]> exchange, boolean handsBackOverQuota) {
+    /** @param handsBack the failures for which a request gives results that must be resent */
+    BatchSender(UnaryOperator<byte[]> exchange, Predicate<IdgraphException> handsBack) {
         this.exchange = exchange;
-        this.handsBackOverQuota = handsBackOverQuota;
+        this.handsBack = handsBack;
     }
 
     List<Result> send(List<byte[]> events) {
@@ -82,7 +83,7 @@ final class BatchSender {
         try {
             answered = Json.read(exchange.apply(lines(events)), Results.class).results();
         } catch (IdgraphException e) {
-            if (handsBackOverQuota && e.isOverQuota()) {
+            if (handsBack.test(e)) {
                 results.addAll(Collections.nCopies(events.size(), Result.toResend(e.code(), e.getMessage())));
                 return;
             }

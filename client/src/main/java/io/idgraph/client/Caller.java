@@ -160,6 +160,7 @@ final class Caller {
                 continue;
             }
             if (endsCall.test(failure)) {
+                attempts.handBack(answer.retryAfter());
                 throw failure;
             }
             Duration waited =

@@ -8,7 +8,7 @@ import java.util.function.Function;
  * Batches a stream of events for one tenant. Thread-safe.
  *
  * <p>One request is in flight at a time, so no event overtakes an earlier one that is being retried; what is added
- * meanwhile becomes the next request. If a request fails for good, so does everything after it, and the writer takes
+ * meanwhile becomes the next request. Overload is waited out for as long as it lasts. If a request fails for good, so does everything after it, and the writer takes
  * no more. Futures complete in order on the writer's thread, so their callbacks must not call the writer.
  */
 public final class EventWriter implements AutoCloseable {
@@ -21,7 +21,8 @@ public final class EventWriter implements AutoCloseable {
         }
 
         @Override
-        public List<Result> send(WriteScheduler.Group group, List<byte[]> events, Attempts attempts) {
+        public List<Result> send(
+                WriteScheduler.Group group, String firstTenant, List<byte[]> events, Attempts attempts) {
             return sender.apply(attempts).send(events);
         }
 
@@ -42,7 +43,7 @@ public final class EventWriter implements AutoCloseable {
             RetryPolicy policy,
             int bufferBytes) {
         this.tenant = tenant;
-        buffer = new WriteBuffer(bufferBytes);
+        buffer = new WriteBuffer(bufferBytes, false);
         scheduler = new WriteScheduler(buffer, new OneTenant(sender, session), policy);
     }
 

@@ -225,7 +225,7 @@ final class Http {
         try {
             ClassicHttpResponse head = exchange.send(message);
             return head.getCode() / 100 == 2
-                    ? new Answer<>(onSuccess.read(exchange), null, retryAfterIn(head))
+                    ? new Answer<>(onSuccess.read(exchange), null, Duration.ZERO)
                     : Answer.failed(rejection(head.getCode(), exchange.readAllBytes()), retryAfterIn(head));
         } catch (IOException | RuntimeException e) {
             exchange.close();

@@ -202,13 +202,13 @@ public final class IdgraphClient {
             return this;
         }
 
-        /** How long a call may take with its retries. The default is one minute. With zero there is one attempt. */
+        /** How long a call may take with its retries. The default is one minute. With zero there is one attempt. Otherwise a writer waits out overload for as long as it lasts. */
         public Builder retryFor(Duration retryFor) {
             this.retryFor = retryFor;
             return this;
         }
 
-        /** Is told of each failure that the client is about to retry. */
+        /** Is told of each failure that the client is about to retry. If it throws, the call or the tenant's events fail with that. */
         public Builder onRetry(Consumer<IdgraphException> listener) {
             this.onRetry = listener;
             return this;

@@ -16,6 +16,7 @@ public final class IdgraphException extends RuntimeException {
     /** The code of a call whose tenant has been deleted, though another may have its name. */
     public static final String TENANT_DELETED = "tenant_deleted";
 
+    static final String OVERLOADED = "overloaded";
     static final String OVER_QUOTA = "over_quota";
     static final long NO_POSITION = -1;
 
@@ -58,7 +59,7 @@ public final class IdgraphException extends RuntimeException {
             case Session.POSITION_AHEAD -> 409;
             case "gone" -> 410;
             case "too_large" -> 413;
-            case "overloaded", OVER_QUOTA -> 429;
+            case OVERLOADED, OVER_QUOTA -> 429;
             default -> 503;
         };
         return new IdgraphException(status, code, Objects.requireNonNullElse(message, code), null);
@@ -140,6 +141,10 @@ public final class IdgraphException extends RuntimeException {
     /** Whether the quota would refuse so large a request after any wait. */
     boolean exceedsWholeQuota() {
         return isOverQuota() && String.valueOf(getMessage()).contains("at once are too many");
+    }
+
+    boolean isOverloaded() {
+        return code.equals(OVERLOADED);
     }
 
     boolean isOverQuota() {

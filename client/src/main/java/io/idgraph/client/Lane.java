@@ -8,7 +8,7 @@ enum Lane {
     SUSPECT,
     /** For lookups that were late once, as in a garbage collection. The node waits a little longer. */
     PATIENT,
-    /** For lookups that may have to wait for seconds, as for an election. Each tenant has its own. */
+    /** For lookups that may have to wait for seconds, as for an election. Each shard has its own. */
     ALONE;
 
     /** Where a lookup goes that a node has given up in this lane. */

@@ -156,7 +156,8 @@ final class Lookup {
         }
         // A patient request is as slow as the slowest lookup in it, so the extra copies go where none waits long.
         boolean looksAgain = onTimer && lane() == Lane.PATIENT && anyReplicaWillDo();
-        List<LookupQueue> choices = lookups.queuesFor(tenant, identifier, looksAgain ? Lane.SUSPECT : lane());
+        List<LookupQueue> choices =
+                lookups.queuesFor(tenant, identifier, looksAgain ? Lane.SUSPECT : lane(), hasSmallQuota);
         URI slowest = lastToGiveUp;
         if (slowest != null) {
             choices.sort(Comparator.comparing(queue -> queue.node().equals(slowest)));

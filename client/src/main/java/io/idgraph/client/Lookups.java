@@ -23,7 +23,10 @@ final class Lookups {
     private static final Duration LAGGING_NODE_MEMORY = Duration.ofMillis(250);
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
-    private record Way(URI node, Lane lane, String tenant) {}
+    /** For slow tenants whose shard is not known. */
+    private static final int SLOW_GROUPS = 16;
+
+    private record Way(URI node, Lane lane, int group, boolean hasSmallQuota) {}
 
     private record Slowness(Lane lane, Deadline until) {}
 
@@ -74,15 +77,15 @@ final class Lookups {
     }
 
     /** The best first. The last is another way to the first node, for a client that knows only one. */
-    List<LookupQueue> queuesFor(String tenant, String identifier, Lane lane) {
+    List<LookupQueue> queuesFor(String tenant, String identifier, Lane lane, boolean hasSmallQuota) {
         List<URI> nodes = router.nodesFor(tenant, identifier);
         List<LookupQueue> choices = new ArrayList<>();
         int keepingUp = 0;
         for (URI node : nodes) {
-            choices.add(isLagging(node) ? choices.size() : keepingUp++, queueOf(node, lane, tenant));
+            choices.add(isLagging(node) ? choices.size() : keepingUp++, queueOf(node, lane, tenant, hasSmallQuota));
         }
         if (lane.compareTo(Lane.PATIENT) < 0 && nodes.size() == 1) {
-            choices.add(queueOf(nodes.get(0), Lane.PATIENT, tenant));
+            choices.add(queueOf(nodes.get(0), Lane.PATIENT, tenant, false));
         }
         return choices;
     }
@@ -114,8 +117,12 @@ final class Lookups {
         return until != null && !until.hasPassed();
     }
 
-    private LookupQueue queueOf(URI node, Lane lane, String tenant) {
+    /** However many tenants are slow, those of one shard wait for the same thing, and so need no more connections than one. */
+    private LookupQueue queueOf(URI node, Lane lane, String tenant, boolean hasSmallQuota) {
+        int group = lane == Lane.ALONE
+                ? router.onlyShardOf(tenant).orElseGet(() -> -1 - Math.floorMod(tenant.hashCode(), SLOW_GROUPS))
+                : 0;
         return queues.computeIfAbsent(
-                new Way(node, lane, lane == Lane.ALONE ? tenant : ""), unused -> new LookupQueue(this, node, lane));
+                new Way(node, lane, group, hasSmallQuota), unused -> new LookupQueue(this, node, lane));
     }
 }

@@ -10,12 +10,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 
 /**
  * Batches a stream of events for any number of tenants, in requests that they share. Thread-safe.
  *
  * <p>Each tenant's events are saved in the order they were added, also through retries. A tenant in trouble is retried
- * apart from the others. If its events fail for good, so do its later ones, and it takes no more until {@link #resume}.
+ * apart from the others, and overload is waited out for as long as it lasts. If its events fail for good, so do its later ones, and it takes no more until {@link #resume}.
  * Futures complete on the writer's threads, so their callbacks must not call the writer.
  */
 public final class MultiTenantWriter implements AutoCloseable {
@@ -31,21 +32,53 @@ public final class MultiTenantWriter implements AutoCloseable {
         }
 
         @Override
-        public List<Result> send(WriteScheduler.Group group, List<byte[]> events, Attempts attempts) {
+        public List<Result> send(
+                WriteScheduler.Group group, String firstTenant, List<byte[]> events, Attempts attempts) {
+            return group.trouble() == TenantBacklog.Trouble.TOO_BUSY
+                    ? sendAlone(firstTenant, events, attempts)
+                    : sendShared(group, events, attempts);
+        }
+
+        /** Whatever else a node has against the tenant is left to a shared request, which gives each event its result. */
+        private List<Result> sendAlone(String tenant, List<byte[]> events, Attempts attempts) {
+            Request request = format.request().under(Request.get("v1", "tenants", tenant));
+            Predicate<IdgraphException> handsBack = failure -> switch (failure.code()) {
+                case IdgraphException.OVERLOADED, IdgraphException.OVER_QUOTA -> true;
+                case "unavailable", "set_aside", "unknown_tenant", "forbidden" -> true;
+                default -> false;
+            };
+            Router.Way way = caller.router().toTenant(tenant);
+            return new BatchSender(
+                            body -> caller.call(
+                                    new RoutedCall<>(
+                                            way,
+                                            request.withBody(body),
+                                            Http.WHOLE,
+                                            caller.policy().deadline(null),
+                                            null),
+                                    attempts,
+                                    handsBack),
+                            handsBack)
+                    .send(events);
+        }
+
+        private List<Result> sendShared(WriteScheduler.Group group, List<byte[]> events, Attempts attempts) {
             boolean mayWait = group.trouble() != TenantBacklog.Trouble.NONE
                     || !caller.policy().allowsRetries();
             Request request = format.request().under(Request.get("v1"));
             Router.Way way = caller.router().toCell(group.cell());
             var lastNode = new AtomicReference<URI>();
-            List<Result> results = new BatchSender(body -> caller.call(
-                            new RoutedCall<>(
-                                    blamed -> lastNode.updateAndGet(unused -> way.pick(blamed)),
-                                    request.withBody(body),
-                                    Http.WHOLE,
-                                    caller.policy().deadline(null),
-                                    mayWait ? RoutedCall.NODE_WAIT : FIRST_ATTEMPT),
-                            attempts,
-                            failure -> false))
+            List<Result> results = new BatchSender(
+                            body -> caller.call(
+                                    new RoutedCall<>(
+                                            blamed -> lastNode.updateAndGet(unused -> way.pick(blamed)),
+                                            request.withBody(body),
+                                            Http.WHOLE,
+                                            caller.policy().deadline(null),
+                                            mayWait ? RoutedCall.NODE_WAIT : FIRST_ATTEMPT),
+                                    attempts,
+                                    IdgraphException::isOverloaded),
+                            IdgraphException::isOverloaded)
                     .send(events);
             // A node that is cut off together with another answers so, and does not fail the call.
             if (results.stream().anyMatch(result -> "unavailable".equals(result.reason()))) {
@@ -73,11 +106,11 @@ public final class MultiTenantWriter implements AutoCloseable {
     private final WriteScheduler scheduler;
 
     MultiTenantWriter(IdgraphClient client, Caller caller, EventFormat format, int bufferBytes) {
-        buffer = new WriteBuffer(bufferBytes);
+        buffer = new WriteBuffer(bufferBytes, true);
         scheduler = new WriteScheduler(buffer, new Cluster(client, caller, format), caller.policy());
     }
 
-    /** Queues an event. Blocks while the buffer is full, and throws if the tenant has failed. */
+    /** Queues an event. Blocks while the tenant holds as much of the buffer as is still free, and throws if the tenant has failed. */
     public CompletableFuture<Result> add(String tenant, Event event) {
         return enqueue(tenant, Json.write(event));
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -77,6 +78,10 @@ final class Router {
 
     int cellOf(String tenant) {
         return routes().cellOf(tenant).orElse(NO_CELL);
+    }
+
+    Optional<Integer> onlyShardOf(String tenant) {
+        return routes.onlyShardOf(tenant);
     }
 
     /** The best first, and never empty. */

@@ -45,6 +45,7 @@ public final class Routes {
 
     private final List<Endpoint> endpoints;
     private final Map<String, List<URI>> homes = new HashMap<>();
+    private final Map<String, Integer> homeShards;
     private final Map<String, Ranges> spread = new HashMap<>();
     private final Map<URI, Integer> cells = new HashMap<>();
     private final Set<URI> away = new HashSet<>();
@@ -57,6 +58,7 @@ public final class Routes {
                 .map(shard ->
                         shard.stream().map(endpoints::get).map(Endpoint::url).toList())
                 .toList();
+        homeShards = table.homes();
         table.homes().forEach((tenant, shard) -> homes.put(tenant, shards.get(shard)));
         table.slots()
                 .forEach((tenant, ranges) -> spread.put(
@@ -93,6 +95,11 @@ public final class Routes {
     /** Whether the cluster takes the node to be down, starting or stopping. */
     boolean isAway(URI node) {
         return away.contains(node);
+    }
+
+    /** The place of the one shard that has all of the tenant. Empty if it is spread, or not listed. */
+    Optional<Integer> onlyShardOf(String tenant) {
+        return isSpread(tenant) ? Optional.empty() : Optional.ofNullable(homeShards.get(tenant));
     }
 
     boolean isSpread(String tenant) {

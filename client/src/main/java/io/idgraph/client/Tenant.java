@@ -176,11 +176,11 @@ public final class Tenant {
 
     /** Opens a writer that holds at most this many bytes of unacknowledged events. */
     public EventWriter writer(EventFormat format, int bufferBytes) {
-        // The writer waits out a quota itself, since only a smaller batch may ever pass.
+        // The writer does the waiting: only a smaller batch may ever pass a quota, and overload has no deadline.
+        Predicate<IdgraphException> handsBack = failure -> failure.isOverQuota() || failure.isOverloaded();
         Function<Attempts, BatchSender> sender = attempts -> new BatchSender(
-                body -> caller.call(
-                        routed(format.request().withBody(body), Http.WHOLE), attempts, IdgraphException::isOverQuota),
-                true);
+                body -> caller.call(routed(format.request().withBody(body), Http.WHOLE), attempts, handsBack),
+                handsBack);
         return new EventWriter(name, session, sender, caller.policy(), bufferBytes);
     }
 

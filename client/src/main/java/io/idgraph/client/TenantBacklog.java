@@ -22,7 +22,9 @@ final class TenantBacklog {
         /** So did the one before. */
         LASTING,
         /** It is overloaded, or has just been served again, and may need a patient node for a full request. */
-        SLOW;
+        SLOW,
+        /** It stood out among those that a node handed back. On its own path it waits its turn, until it has caught up. */
+        TOO_BUSY;
 
         /** Then it sends one event at a time, so that such tenants do not wait for each other's backlogs. */
         boolean isUnavailable() {
@@ -41,6 +43,8 @@ final class TenantBacklog {
     /** Those in flight are the first. */
     final Deque<Pending> events = new ArrayDeque<>();
 
+    long bytes;
+
     /** The most to send at once, or 0 before the first request. */
     int eventsMax;
 
@@ -51,7 +55,7 @@ final class TenantBacklog {
     private boolean hasMetQuota;
 
     private @Nullable Deadline giveUpAt;
-    private long pauseMillis;
+    private long pauseMillis = FIRST_PAUSE_MILLIS;
     private Trouble trouble = Trouble.NONE;
 
     TenantBacklog(String tenant) {
@@ -82,24 +86,39 @@ final class TenantBacklog {
         eventsMax = Math.max(1, eventsSent / 2);
     }
 
-    void progressed(int eventsDone) {
+    /** @param wasAll whether the request had all the events that there were when it left */
+    void progressed(int eventsDone, boolean wasAll) {
         eventsMax = Math.max(eventsMax, eventsDone + (hasMetQuota ? eventsDone / 4 + 1 : eventsDone));
         giveUpAt = null;
-        trouble = trouble.isUnavailable() ? Trouble.SLOW : Trouble.NONE;
+        pauseMillis = FIRST_PAUSE_MILLIS;
+        if (trouble != Trouble.TOO_BUSY || wasAll) {
+            trouble = trouble.isUnavailable() ? Trouble.SLOW : Trouble.NONE;
+        }
     }
 
-    /** How long to wait before the next attempt, or null if it is time to give up. */
+    void goAlone() {
+        trouble = Trouble.TOO_BUSY;
+    }
+
+    /**
+     * How long to wait before the next attempt, or null if it is time to give up. Overload spends none of the time for
+     * retries: to give up would only thin the stream, which makes its other events dearer.
+     */
     @Nullable
-    Duration nextPause(RetryPolicy policy, IdgraphException failure) {
-        boolean isOverloaded = failure.status() == 429;
-        Trouble ifUnavailable = trouble.isUnavailable() ? Trouble.LASTING : Trouble.NEW;
-        trouble = isOverloaded ? Trouble.SLOW : ifUnavailable;
+    Duration nextPause(RetryPolicy policy, IdgraphException failure, Duration retryAfter) {
+        if (trouble != Trouble.TOO_BUSY || !failure.isOverloaded()) {
+            Trouble ifUnavailable = trouble.isUnavailable() ? Trouble.LASTING : Trouble.NEW;
+            trouble = failure.status() == 429 ? Trouble.SLOW : ifUnavailable;
+        }
+        Duration pause = retryAfter.plusMillis(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
+        pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX);
+        if (failure.isOverloaded()) {
+            giveUpAt = null;
+            return policy.allowsRetries() ? pause : null;
+        }
         if (giveUpAt == null) {
             giveUpAt = Deadline.in(policy.retryFor());
-            pauseMillis = FIRST_PAUSE_MILLIS;
         }
-        Duration pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
-        pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX);
         if (failure.isOverQuota()) {
             pause = IdgraphException.OVER_QUOTA_PAUSE;
         }

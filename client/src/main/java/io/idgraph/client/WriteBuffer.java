@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The events that a writer holds, by tenant, within a limit on their size. Its monitor guards all of the writer. */
 final class WriteBuffer {
     private final int bytesMax;
+    private final boolean isShared;
     private final Map<String, TenantBacklog> backlogs = new HashMap<>();
     private final Map<String, RuntimeException> failures = new LinkedHashMap<>();
 
@@ -25,17 +26,19 @@ final class WriteBuffer {
     private long eventsAdded;
     private boolean closed;
 
-    WriteBuffer(int bytesMax) {
+    /** @param isShared whether a tenant may hold only as much as is free, so that one that waits leaves room for others */
+    WriteBuffer(int bytesMax, boolean isShared) {
         if (bytesMax <= 0) {
             throw new IllegalArgumentException("the buffer's size must be positive");
         }
         this.bytesMax = bytesMax;
+        this.isShared = isShared;
     }
 
     /** Blocks while it is full. {@code onFirst} gets the tenant's backlog if this event begins it. */
     synchronized CompletableFuture<Result> add(String tenant, byte[] json, Consumer<TenantBacklog> onFirst) {
         long cost = Pending.cost(json);
-        await(() -> bytes == 0 || bytes + cost <= bytesMax || failures.containsKey(tenant));
+        await(() -> bytes == 0 || bytes + cost + leftFreeBy(tenant) <= bytesMax || failures.containsKey(tenant));
         rethrow(failures.get(tenant));
         if (closed) {
             throw new IllegalStateException("the writer is closed");
@@ -44,6 +47,7 @@ final class WriteBuffer {
         TenantBacklog backlog = backlogs.computeIfAbsent(tenant, TenantBacklog::new);
         backlog.events.add(event);
         bytes += cost;
+        backlog.bytes += cost;
         if (backlog.events.size() == 1) {
             onFirst.accept(backlog);
         }
@@ -53,7 +57,9 @@ final class WriteBuffer {
     /** Frees the backlog's first events, which have their results. Says whether it has more. */
     synchronized boolean release(TenantBacklog backlog, int count) {
         for (int i = 0; i < count; i++) {
-            bytes -= Pending.cost(backlog.events.removeFirst().json());
+            long cost = Pending.cost(backlog.events.removeFirst().json());
+            bytes -= cost;
+            backlog.bytes -= cost;
         }
         if (backlog.events.isEmpty()) {
             backlogs.remove(backlog.tenant);
@@ -92,6 +98,11 @@ final class WriteBuffer {
     synchronized void close() {
         closed = true;
         flush();
+    }
+
+    private long leftFreeBy(String tenant) {
+        TenantBacklog backlog = isShared ? backlogs.get(tenant) : null;
+        return backlog == null ? 0 : backlog.bytes;
     }
 
     private void await(BooleanSupplier condition) {

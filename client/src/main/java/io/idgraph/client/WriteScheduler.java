@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteScheduler {
     private static final int REQUESTS_PER_LINE_MAX = 4;
+    private static final int LONE_REQUESTS_MAX = 16;
+
+    /** If more are handed back, it is their shard that is late, and a request for each would only add to its work. */
+    private static final int GO_ALONE_AT_ONCE_MAX = 8;
+
     /** A request that takes longer no longer holds back the tenants that are not in it. */
     private static final Duration HEAD_START = Duration.ofMillis(50);
 
@@ -34,17 +40,28 @@ final class WriteScheduler {
     record Group(
             int cell,
             TenantBacklog.Trouble trouble,
-            @Nullable Long lastDeletion) {}
+            @Nullable Long lastDeletion) {
+        boolean goesAlone() {
+            return trouble == TenantBacklog.Trouble.TOO_BUSY;
+        }
+    }
 
-    /** The first events of one tenant's backlog. */
-    record Part(TenantBacklog backlog, List<Pending> events) {}
+    /** The first events of one tenant's backlog, which then had so many. */
+    record Part(TenantBacklog backlog, List<Pending> events, int backlogSize) {}
+
+    private record Answered(Part part, List<Result> results) {
+        boolean wasHandedBack() {
+            return IdgraphException.OVERLOADED.equals(
+                    results.get(results.size() - 1).reason());
+        }
+    }
 
     /** Where the events go. */
     interface Target {
         int cellOf(String tenant);
 
         /** Blocks until it has one result for each event, or has failed for good. */
-        List<Result> send(Group group, List<byte[]> events, Attempts attempts);
+        List<Result> send(Group group, String firstTenant, List<byte[]> events, Attempts attempts);
 
         void saved(String tenant, long position);
 
@@ -95,7 +112,9 @@ final class WriteScheduler {
     /** Fewer requests are larger, and cost the cluster less for each event. */
     private void startIfDue(Group group, Line line) {
         synchronized (buffer) {
-            boolean isDue = line.inFlight == 0 || (line.inFlight < REQUESTS_PER_LINE_MAX && line.nextStart.hasPassed());
+            boolean isDue = group.goesAlone()
+                    ? line.inFlight < LONE_REQUESTS_MAX
+                    : line.inFlight == 0 || (line.inFlight < REQUESTS_PER_LINE_MAX && line.nextStart.hasPassed());
             if (isDue && !line.ready.isEmpty()) {
                 line.inFlight++;
                 line.nextStart = Deadline.in(HEAD_START);
@@ -107,29 +126,8 @@ final class WriteScheduler {
 
     private void sendNext(Group group, Line line) {
         List<Part> parts = take(group, line);
-        Attempts attempts = Attempts.shared(
-                parts.stream().map(part -> part.backlog().attempts()).toList());
-        List<Result> results = List.of();
-        RuntimeException failure = null;
-        try {
-            results = target.send(
-                    group,
-                    parts.stream()
-                            .flatMap(part -> part.events().stream())
-                            .map(Pending::json)
-                            .toList(),
-                    attempts);
-        } catch (RuntimeException e) {
-            failure = e;
-        }
-        int first = 0;
-        for (Part part : parts) {
-            if (failure != null) {
-                settle(part, failure, attempts);
-            } else {
-                settle(part, results.subList(first, first + part.events().size()), attempts);
-                first += part.events().size();
-            }
+        if (!parts.isEmpty()) {
+            send(group, parts);
         }
         synchronized (buffer) {
             line.inFlight--;
@@ -140,14 +138,52 @@ final class WriteScheduler {
         }
     }
 
+    private void send(Group group, List<Part> parts) {
+        Attempts attempts = Attempts.shared(
+                parts.stream().map(part -> part.backlog().attempts()).toList());
+        List<Result> results;
+        try {
+            results = target.send(
+                    group,
+                    parts.get(0).backlog().tenant,
+                    parts.stream()
+                            .flatMap(part -> part.events().stream())
+                            .map(Pending::json)
+                            .toList(),
+                    attempts);
+        } catch (RuntimeException failure) {
+            parts.forEach(part -> settle(part, failure, attempts));
+            return;
+        }
+        List<Answered> handedBack = new ArrayList<>();
+        int first = 0;
+        for (Part part : parts) {
+            Answered answered = new Answered(
+                    part, results.subList(first, first + part.events().size()));
+            first += part.events().size();
+            if (answered.wasHandedBack() && attempts.retryAfter() == null) {
+                handedBack.add(answered);
+            } else {
+                settle(answered, attempts, false);
+            }
+        }
+        handedBack.sort(Comparator.comparingInt(answered -> -answered.results().size()));
+        for (int i = 0; i < handedBack.size(); i++) {
+            settle(handedBack.get(i), attempts, i < GO_ALONE_AT_ONCE_MAX);
+        }
+    }
+
     private List<Part> take(Group group, Line line) {
         List<Part> parts = new ArrayList<>();
 
         int count = 0;
         int bytes = 0;
         synchronized (buffer) {
-            while (!line.ready.isEmpty() && !BatchSender.isFull(count, bytes)) {
-                Part part = new Part(line.ready.removeFirst(), new ArrayList<>());
+            while (!line.ready.isEmpty()
+                    && !BatchSender.isFull(count, bytes)
+                    && (parts.isEmpty() || !group.goesAlone())) {
+                TenantBacklog backlog = line.ready.removeFirst();
+                Part part = new Part(backlog, new ArrayList<>(), backlog.events.size());
                 parts.add(part);
                 if (part.backlog().eventsMax == 0) {
                     part.backlog().eventsMax = firstEventsMax;
@@ -186,7 +222,9 @@ final class WriteScheduler {
     }
 
     /** A tenant's saved events are a prefix of its valid ones. All from the first that is not go again. */
-    private void settle(Part part, List<Result> results, Attempts attempts) {
+    private void settle(Answered answered, Attempts attempts, boolean goesAlone) {
+        Part part = answered.part();
+        List<Result> results = answered.results();
         TenantBacklog backlog = part.backlog();
         int done = (int)
                 results.stream().takeWhile(result -> !result.mustBeResent()).count();
@@ -199,7 +237,7 @@ final class WriteScheduler {
         synchronized (buffer) {
             backlog.attempted(results.size(), done, attempts);
             if (done > 0) {
-                backlog.progressed(done);
+                backlog.progressed(done, done == part.backlogSize());
                 firstEventsMax = Math.max(firstEventsMax, 2 * done);
             }
             if (done < results.size()
@@ -208,23 +246,30 @@ final class WriteScheduler {
             }
             boolean hasMore = buffer.release(backlog, done);
             if (done < results.size()) {
-                retry(backlog, results.get(done));
+                retry(
+                        backlog,
+                        results.get(done),
+                        Objects.requireNonNullElse(attempts.retryAfter(), Duration.ZERO),
+                        goesAlone);
             } else if (hasMore) {
                 queue(backlog);
             }
         }
     }
 
-    private void retry(TenantBacklog backlog, Result answer) {
+    private void retry(TenantBacklog backlog, Result answer, Duration retryAfter, boolean goesAlone) {
         IdgraphException failure = IdgraphException.ofPart(
                 Objects.requireNonNullElse(answer.reason(), "unavailable"),
                 "the events of " + backlog.tenant + " must be sent again: "
                         + Objects.requireNonNullElse(answer.message(), answer.reason()));
         backlog.attempts().failed(failure);
-        Duration pause = backlog.nextPause(policy, failure);
+        Duration pause = backlog.nextPause(policy, failure, retryAfter);
         if (pause == null) {
             giveUp(backlog, failure);
             return;
+        }
+        if (goesAlone) {
+            backlog.goAlone();
         }
         try {
             policy.onRetry().accept(failure);

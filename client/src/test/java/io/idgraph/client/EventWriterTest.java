@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.FakeNode.Reply;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,33 @@ class EventWriterTest {
                 .isEqualTo(links(8).stream()
                         .map(event -> new String(Json.write(event), UTF_8))
                         .toList());
+    }
+
+    @Test
+    void itWaitsOutOverloadAsToldWhileADirectCallKeepsItsDeadline() {
+        Deadline calm = Deadline.in(Duration.ofSeconds(3));
+        node.behaviour = call ->
+                calm.hasPassed() ? Reply.applied(call) : new Reply(429, "{\"error\":\"overloaded\"}", "2", false);
+        Tenant hurried = node.client().retryFor(Duration.ofSeconds(2)).build().tenant("shop");
+
+        assertThatThrownBy(() -> hurried.send(links(1))).isInstanceOf(IdgraphException.class);
+        try (EventWriter writer = hurried.writer()) {
+            assertThat(writer.add(links(1).get(0)).join().isSaved()).isTrue();
+        }
+
+        assertThat(node.calls).hasSizeLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void aQuotaStillSpendsTheTimeForRetries() {
+        node.behaviour = call -> Reply.error(429, "over_quota");
+        EventWriter writer = node.client()
+                .retryFor(Duration.ofSeconds(2))
+                .build()
+                .tenant("shop")
+                .writer();
+
+        assertThatThrownBy(writer.add(links(1).get(0))::join).hasMessageContaining("sent again");
     }
 
     @Test

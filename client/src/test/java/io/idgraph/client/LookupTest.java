@@ -9,11 +9,13 @@ import io.idgraph.client.FakeNode.Call;
 import io.idgraph.client.FakeNode.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -86,6 +88,25 @@ class LookupTest {
         }
 
         assertThat(first.calls).hasSizeLessThan(5);
+    }
+
+    @Test
+    void slowTenantsHoldAFixedNumberOfConnections() throws InterruptedException {
+        var waiting = new Semaphore(0);
+        first.behaviour = call -> {
+            if (!call.target().contains("timeout")) {
+                waiting.release();
+                return Reply.never();
+            }
+            return Reply.ok(
+                    "{'profiles':" + Collections.nCopies(lookupsOf(call).size(), "{'error':'unavailable'}") + "}");
+        };
+        IdgraphClient client = first.client().timeout(NEVER).build();
+
+        IntStream.range(0, 200).forEach(i -> client.tenant("t" + i).resolveAsync("cookie:a", LookupOptions.DEFAULT));
+
+        waiting.acquire(16);
+        assertThat(waiting.tryAcquire(17, 1, TimeUnit.SECONDS)).isFalse();
     }
 
     @Test

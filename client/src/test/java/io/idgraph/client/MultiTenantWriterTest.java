@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -176,6 +177,100 @@ class MultiTenantWriterTest {
         assertThat(node.calls)
                 .extracting(Call::body)
                 .containsExactly("{\"tenant\":\"shop\"}\n", "{\"tenant\":\"shop\",\"tenant\":\"other\"}\n");
+    }
+
+    @Test
+    void overloadIsWaitedOutForLongerThanRetriesLastAndToldOf() {
+        Deadline calm = Deadline.in(Duration.ofSeconds(3));
+        node.behaviour = call -> calm.hasPassed() || node.calls.size() % 3 == 0
+                ? save(call, tenant -> !calm.hasPassed())
+                : Reply.error(429, "overloaded");
+        var told = new AtomicBoolean();
+        IdgraphClient client = node.client()
+                .retryFor(Duration.ofSeconds(2))
+                .onRetry(failure -> told.set(failure.code().equals("overloaded")))
+                .build();
+
+        try (MultiTenantWriter writer = client.writer()) {
+            for (int i = 0; i < 300; i++) {
+                writer.add("t" + i % 30, Event.link(1 + i / 30, "cookie:c"));
+            }
+        }
+
+        List<Long> inOrder = LongStream.rangeClosed(1, 10).boxed().toList();
+        assertThat(logs).hasSize(30).allSatisfy((tenant, log) -> assertThat(log).isEqualTo(inOrder));
+        assertThat(told).isTrue();
+    }
+
+    @Test
+    void aTenantThatIsHandedBackGoesOnItsOwnPathUntilItHasCaughtUp() {
+        var allAdded = new CountDownLatch(1);
+        node.behaviour = call -> {
+            allAdded.await();
+            return save(call, tenant -> tenant.equals("hot") && isShared(call));
+        };
+
+        try (MultiTenantWriter writer = node.client().build().writer()) {
+            for (int ts = 1; ts <= 25_000; ts++) {
+                writer.add("hot", Event.link(ts, "cookie:c"));
+            }
+            writer.add("well", Event.link(1, "cookie:c"));
+            allAdded.countDown();
+            writer.flush();
+            assertThat(node.calls)
+                    .filteredOn(call -> isShared(call) && call.body().contains("hot"))
+                    .hasSize(1);
+            assertThat(node.calls)
+                    .filteredOn(call -> call.body().contains("well"))
+                    .allMatch(call -> isShared(call));
+
+            node.behaviour = call -> save(call, tenant -> false);
+            writer.add("hot", Event.link(25_001, "cookie:c")).join();
+            assertThat(node.calls).last().matches(call -> isShared(call));
+        }
+
+        assertThat(logs.get("hot"))
+                .isEqualTo(LongStream.rangeClosed(1, 25_001).boxed().toList());
+    }
+
+    @Test
+    void oneThatIsGoneByThenGetsAResultForEachEvent() {
+        node.behaviour = call -> node.calls.size() == 1
+                ? save(call, tenant -> true)
+                : isShared(call)
+                        ? Reply.ok("{'results':[{'status':'refused','reason':'unknown_tenant'}]}")
+                        : Reply.error(404, "unknown_tenant");
+
+        try (MultiTenantWriter writer = node.client().build().writer()) {
+            assertThat(writer.add("hot", Event.link(1, "cookie:c")).join().reason())
+                    .isEqualTo("unknown_tenant");
+        }
+    }
+
+    @Test
+    void aTenantThatWaitsLeavesRoomInTheBuffer() throws InterruptedException {
+        var isFull = new AtomicBoolean(true);
+        node.behaviour = call -> save(call, tenant -> tenant.equals("full") && isFull.get());
+
+        try (MultiTenantWriter writer = node.client().build().writer(EventFormat.NATIVE, 10_000)) {
+            Thread producer = new Thread(() ->
+                    LongStream.rangeClosed(1, 200).forEach(ts -> writer.add("full", Event.link(ts, "cookie:c"))));
+            producer.start();
+            while (producer.getState() != Thread.State.WAITING) {
+                producer.join(20);
+            }
+
+            assertThat(writer.add("well", Event.link(1, "cookie:" + "c".repeat(500)))
+                            .join()
+                            .isSaved())
+                    .isTrue();
+            isFull.set(false);
+            producer.join();
+        }
+    }
+
+    private static boolean isShared(Call call) {
+        return call.target().startsWith("/v1/events");
     }
 
     private Reply save(Call call, Predicate<String> stumbles) {

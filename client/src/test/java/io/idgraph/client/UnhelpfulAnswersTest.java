@@ -107,7 +107,7 @@ class UnhelpfulAnswersTest {
         node.behaviour = call -> switch (node.calls.size()) {
             case 1 -> Reply.error(503, "unavailable");
             case 2 -> Reply.applied(call);
-            default -> new Reply(429, "{\"error\":\"overloaded\"}", "100", false);
+            default -> new Reply(408, "{\"error\":\"timeout\"}", "100", false);
         };
         MultiTenantWriter writer = node.client().build().writer();
         writer.add("shop", Event.link(1, "cookie:c")).join();
@@ -115,7 +115,7 @@ class UnhelpfulAnswersTest {
         assertThatThrownBy(writer.add("shop", Event.link(2, "cookie:c"))::join)
                 .cause()
                 .isInstanceOfSatisfying(
-                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(429));
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(408));
     }
 
     @Test

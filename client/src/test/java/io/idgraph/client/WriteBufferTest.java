@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class WriteBufferTest {
     @Test
     void aFlushHearsOfAFailureThoughAnotherThreadResumesFirst() {
-        WriteBuffer buffer = new WriteBuffer(1000);
+        WriteBuffer buffer = new WriteBuffer(1000, false);
         List<TenantBacklog> backlogs = new ArrayList<>();
         var unused = buffer.add("shop", new byte[1], backlogs::add);
         var flush = new FutureTask<>(buffer::flush, true);
