@@ -1,4 +1,5 @@
 package io.idgraph.server;
+import io.idgraph.cluster.flow.Door;
 
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
@@ -213,9 +214,13 @@ public final class NodeProcess implements AutoCloseable {
                 "idgraph.peer.trunks.dialed", "Sockets opened to carry many loops' messages", network::trunksDialed);
         credentials.keepCurrent(network, metrics);
         watchProcess(first);
+        Door door = Api.newDoor(HttpLimits.forMemory(options.memoryBytes()));
+        metrics.gauge("idgraph.writes.window.bytes", "How much of request bodies this node lets in at once", door::creditBytes);
+        metrics.gauge("idgraph.writes.admitted.bytes", "Request bodies whose events are under way", door::heldBytes);
+        metrics.gauge("idgraph.writes.waiting.bytes", "Request bodies that wait to be let in", door::waitingBytes);
         Rehearsal.run(listener, serving.stream().map(this::backendOf).toList());
         List<Api> apis = serving.stream()
-                .map(loop -> new Api(backendOf(loop), metrics.on(loop.loop())))
+                .map(loop -> new Api(backendOf(loop), metrics.on(loop.loop()), door))
                 .toList();
         listener.bind(options.http(), credentials::https, new LoopApis(apis));
         listens = true;

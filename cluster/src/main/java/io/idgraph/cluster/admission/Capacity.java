@@ -1,4 +1,5 @@
 package io.idgraph.cluster.admission;
+import io.idgraph.cluster.flow.Debt;
 
 import io.idgraph.cluster.admission.PeerRooms.Shortage;
 import io.idgraph.cluster.shard.ShardContext;
@@ -25,7 +26,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -66,7 +66,7 @@ public final class Capacity {
 
     private final PeerRooms peers;
     private final BlockHolds holds;
-    private final Int2ObjectMap<PaceShares> paceShares = new Int2ObjectOpenHashMap<>();
+    
     private final Int2LongMap ceilings = new Int2LongOpenHashMap();
     private Int2ObjectMap<MemorySurvey.Use> largeTenants = Int2ObjectMaps.emptyMap();
     private MemorySurvey survey = MemorySurvey.AMPLE;
@@ -104,10 +104,9 @@ public final class Capacity {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();
             List<String> ignored = in.list(ByteReader::string);
-            Headroom room =
-                    room(shard, tenant, ignored).least(isAheadOfPace(shard, tenant) ? Headroom.PACED : Headroom.AMPLE);
-            return CompletableFuture.completedFuture(
-                    (room.forLinks() < lowBytes ? room : Headroom.AMPLE).writeTo(new ByteWriter()));
+            Headroom room = room(shard, tenant, ignored);
+            var answer = new ShardRoom(room.forLinks() < lowBytes ? room : Headroom.AMPLE, debtOf(shard));
+            return CompletableFuture.completedFuture(answer.writeTo(directory.level(), new ByteWriter()));
         });
         loop.every(CHECK_MILLIS, this::check);
         shards.onReplicaClosed(() -> {
@@ -171,7 +170,7 @@ public final class Capacity {
 
     /** Whether the tenant's home should {@link #ask} before it sends more. */
     public boolean isLow(int shard, int tenant) {
-        return room(shard, tenant, true) < lowBytes || isAheadOfPace(shard, tenant);
+        return room(shard, tenant, true) < lowBytes || debtOf(shard).isFelt();
     }
 
     public boolean isShortOfDisk(int shard) {
@@ -195,19 +194,6 @@ public final class Capacity {
         }
     }
 
-    /** Whether the tenant must wait, so that one of the shard's replicas can catch up. */
-    public boolean isAheadOfPace(int shard, int tenant) {
-        long debtMillis = paceDebtMillis(shard);
-        return debtMillis > 0 && !sharesOf(shard).admits(tenant, debtMillis, loop.millis());
-    }
-
-    /** For all that a tenant adds to a shard's log. */
-    public void countTowardsPace(int shard, int tenant, int bytes) {
-        if (isPaced(shard)) {
-            sharesOf(shard).count(tenant, bytes, loop.millis());
-        }
-    }
-
     /**
      * A hub's {@link BlockReserve} grows faster than the bytes of its links, so a burst cannot wait for the next check.
      * The less room is left, the sooner that comes.
@@ -224,17 +210,10 @@ public final class Capacity {
         }
     }
 
-    public boolean isPaced(int shard) {
-        return paceDebtMillis(shard) > 0;
-    }
-
-    private long paceDebtMillis(int shard) {
+    /** For a shard that this node leads. */
+    public Debt debtOf(int shard) {
         Group group = replicas.group(shard);
-        return group == null ? 0 : group.paceDebtMillis();
-    }
-
-    private PaceShares sharesOf(int shard) {
-        return paceShares.computeIfAbsent(shard, (int _) -> new PaceShares());
+        return group == null ? Debt.NONE : new Debt(group.paceDebtMillis());
     }
 
     public static ServiceException outOfRoom() {
@@ -281,14 +260,18 @@ public final class Capacity {
     }
 
     /** Asks a shard's leader. The answer is {@link Headroom#AMPLE} unless the room is low. */
-    CompletableFuture<Headroom> ask(int shard, int tenant) {
-        return ask(shard, tenant, List.of(), loop.millis() + CHECK_MILLIS);
+    CompletableFuture<ShardRoom> ask(int shard, int tenant) {
+        return askLeader(shard, tenant, List.of(), loop.millis() + CHECK_MILLIS);
     }
 
     /** The same, but the memory of these nodes does not count. */
     public CompletableFuture<Headroom> ask(int shard, int tenant, List<String> ignoredNodes, long deadline) {
+        return askLeader(shard, tenant, ignoredNodes, deadline).thenApply(ShardRoom::room);
+    }
+
+    private CompletableFuture<ShardRoom> askLeader(int shard, int tenant, List<String> ignoredNodes, long deadline) {
         var request = new ByteWriter().varint(shard).varint(tenant).strings(ignoredNodes);
-        return groups.toLeader(shard, Method.ASK_ROOM, request, deadline).thenApply(Headroom::read);
+        return groups.toLeader(shard, Method.ASK_ROOM, request, deadline).thenApply(ShardRoom::read);
     }
 
     private void check() {

@@ -13,13 +13,6 @@ public record Headroom(long forLinks, long forCopies, long forRetractions, long 
     public static final Headroom AMPLE = new Headroom(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     static final Headroom NONE = new Headroom(0, 0, 0, 0);
 
-    /** On a shard that refuses the tenant's links until a replica has caught up. No shortage is so deep. */
-    static final Headroom PACED = new Headroom(Long.MIN_VALUE / 4, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
-
-    public boolean isPaced() {
-        return forLinks == PACED.forLinks;
-    }
-
     static Headroom read(ByteReader in) {
         return new Headroom(in.zigzag(), in.zigzag(), in.zigzag(), in.zigzag());
     }

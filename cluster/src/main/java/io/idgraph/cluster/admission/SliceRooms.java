@@ -1,4 +1,5 @@
 package io.idgraph.cluster.admission;
+import io.idgraph.cluster.flow.Debt;
 
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.rpc.Futures;
@@ -12,7 +13,7 @@ import java.util.TreeMap;
 public final class SliceRooms {
     private final Capacity capacity;
     private final int tenant;
-    private final Map<Integer, Headroom> low = new TreeMap<>();
+    private final Map<Integer, ShardRoom> low = new TreeMap<>();
     private final Set<Integer> asked = new HashSet<>();
 
     public SliceRooms(Capacity capacity, int tenant) {
@@ -22,7 +23,7 @@ public final class SliceRooms {
 
     public void noteLow(List<Integer> shards) {
         for (int shard : shards) {
-            low.putIfAbsent(shard, Headroom.AMPLE);
+            low.putIfAbsent(shard, ShardRoom.AMPLE);
             ask(shard);
         }
     }
@@ -37,10 +38,21 @@ public final class SliceRooms {
         Headroom least = Headroom.AMPLE;
         if (!low.isEmpty()) {
             for (int shard : home.view().placement().shards()) {
-                least = least.least(low.getOrDefault(shard, Headroom.AMPLE));
+                least = least.least(low.getOrDefault(shard, ShardRoom.AMPLE).room());
             }
         }
         return least;
+    }
+
+    /** The deepest debt of any of the tenant's shards. */
+    public Debt debt(HomeReplica home) {
+        Debt deepest = Debt.NONE;
+        if (!low.isEmpty()) {
+            for (int shard : home.view().placement().shards()) {
+                deepest = deepest.orMore(low.getOrDefault(shard, ShardRoom.AMPLE).debt());
+            }
+        }
+        return deepest;
     }
 
     private void ask(int shard) {
@@ -48,7 +60,7 @@ public final class SliceRooms {
             Futures.whenDone(capacity.ask(shard, tenant), (room, unanswered) -> {
                 asked.remove(shard);
                 if (unanswered == null) {
-                    low.compute(shard, (_, _) -> room.equals(Headroom.AMPLE) ? null : room);
+                    low.compute(shard, (_, _) -> room.equals(ShardRoom.AMPLE) ? null : room);
                 }
             });
         }

@@ -1,4 +1,6 @@
 package io.idgraph.cluster.api;
+import io.idgraph.cluster.flow.WriteProgress;
+import io.idgraph.cluster.flow.ShardCredit;
 
 import io.idgraph.cluster.write.request.WriteCall;
 import io.idgraph.control.api.TenantEntry;
@@ -34,7 +36,8 @@ public final class ShardWrite {
 
     private final int shard;
     private final TenantEntry[] tenants;
-    private final String[] spellings;
+    private final int[] tenantIds;
+private final String[] spellings;
     private final int[] eventCounts;
     private final int[] starts;
     private final int[] lengths;
@@ -52,12 +55,15 @@ public final class ShardWrite {
     private int parts;
     private int partsEnded;
     private int savedUnreported;
+private ShardCredit.@Nullable Loan loan;
+
 
     /** Just so many parts must then be added, whose batches have so many bytes in all. */
     public ShardWrite(int shard, int partCount, int batchBytes) {
         this.shard = shard;
         tenants = new TenantEntry[partCount];
-        spellings = new String[partCount];
+        tenantIds = new int[partCount];
+spellings = new String[partCount];
         eventCounts = new int[partCount];
         starts = new int[partCount];
         lengths = new int[partCount];
@@ -97,6 +103,7 @@ public final class ShardWrite {
             queued.set(part);
         }
         tenants[part] = tenant;
+tenantIds[part] = tenantId;
         spellings[part] = spelling;
         eventCounts[part] = events;
         lengths[part] = batchBytes;
@@ -128,7 +135,11 @@ public final class ShardWrite {
         return spellings[part];
     }
 
-    public int eventCount(int part) {
+    public int byteSize(int part) {
+return lengths[part];
+}
+
+public int eventCount(int part) {
         return eventCounts[part];
     }
 
@@ -165,8 +176,12 @@ public final class ShardWrite {
         partListener = listener;
     }
 
-    public void nodeIsBehind() {
-        progress.nodeIsBehind();
+    /** Takes credit for all its parts. Each gives it back as it ends. */
+    public void borrow(ShardCredit.Loan credit) {
+        loan = credit;
+        for (int part = 0; part < parts; part++) {
+            credit.add(tenantIds[part], lengths[part]);
+        }
     }
 
     public void reportTo(WriteProgress listener) {
@@ -186,14 +201,14 @@ public final class ShardWrite {
 
     /** {@link #answered} must follow. */
     public void failed(int part, ServiceException error) {
-        progress.ended(eventCounts[part], error.failure());
+        progress.ended(eventCounts[part], error.failure(), 0);
         end(part, error);
     }
 
     /** Says that all the parts of one answer have been ended. */
     public void answered() {
         if (savedUnreported > 0) {
-            progress.ended(savedUnreported, null);
+            progress.ended(savedUnreported, null, loan == null ? 0 : loan.withheldMillis());
             savedUnreported = 0;
         }
         if (partsEnded == parts) {
@@ -246,6 +261,9 @@ public final class ShardWrite {
     }
 
     private void end(int part, Object how) {
+        if (loan != null) {
+            loan.end(tenantIds[part], lengths[part], how instanceof byte[]);
+        }
         ends.setRelease(part, how);
         partsEnded++;
         partListener.accept(part);

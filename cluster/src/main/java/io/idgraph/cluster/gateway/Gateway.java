@@ -1,4 +1,5 @@
 package io.idgraph.cluster.gateway;
+import io.idgraph.cluster.flow.ShardCredit;
 
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.Comparison;
@@ -110,7 +111,7 @@ public final class Gateway {
         var requestIds = new RequestIds(loop, calls.localNode(), directory::roughMillis);
         descriptions = new Descriptions(loop, router);
         descriptions.watchForUpgrades(directory::level);
-        events = new EventSender(router, descriptions, groups, requestIds);
+        events = new EventSender(router, descriptions, groups, requestIds, new ShardCredit(loop::millis));
         smallWrites = new SmallWrites(loop, beat, router, events);
         policies = limit -> new PolicyWriter(loop, directory, router, requestIds, descriptions, limit);
         readers = new Readers(loop, beat, calls, directory, router, questions, shards);

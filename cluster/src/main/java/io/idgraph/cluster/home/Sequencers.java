@@ -1,4 +1,5 @@
 package io.idgraph.cluster.home;
+import io.idgraph.cluster.flow.Debt;
 
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.IdentifierQuotas;
@@ -111,6 +112,13 @@ public final class Sequencers {
     public int[] withErasures(Shard shard) {
         Term term = terms.get(shard.id());
         return term == null ? new int[0] : term.withErasures.toIntArray();
+    }
+
+    /** None unless this node orders the tenant's log. */
+    public Debt debtOfSlices(Shard shard, int tenant) {
+        Term term = terms.get(shard.id());
+        Sequencer sequencer = term == null ? null : term.sequencers.get(tenant);
+        return sequencer == null ? Debt.NONE : sequencer.debtOfSlices();
     }
 
     public int count() {

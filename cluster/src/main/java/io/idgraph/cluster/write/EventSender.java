@@ -1,4 +1,7 @@
 package io.idgraph.cluster.write;
+import java.util.stream.IntStream;
+import io.idgraph.cluster.flow.Grant;
+import io.idgraph.cluster.flow.ShardCredit;
 
 import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.route.Descriptions;
@@ -28,7 +31,7 @@ import java.util.function.IntFunction;
 
 /**
  * Makes {@link WriteCall}s. Whatever an answer leaves open is sent again under the same ID, so the receipts
- * keep it from being saved twice.
+ * keep it from being saved twice. A part that has no {@link ShardCredit} is handed back unsent.
  */
 public final class EventSender {
     private static final MultiTenantBatch.Fate[] FATES = MultiTenantBatch.Fate.values();
@@ -36,14 +39,19 @@ public final class EventSender {
     /** Up to so many open parts of one answer go on alone, so that none waits for another. */
     private static final int PARTS_ALONE_MAX = 8;
 
+    /** Retractions of this size need no credit. They may be what ends a flood. */
+    private static final int URGENT_BYTES_MAX = 64 << 10;
+
     private final HomeRouter router;
     private final Descriptions descriptions;
     private final GroupCalls groups;
     private final RequestIds ids;
+private final ShardCredit credit;
     private long partsTogether;
     private long partsAlone;
 
-    public EventSender(HomeRouter router, Descriptions descriptions, GroupCalls groups, RequestIds ids) {
+    public EventSender(HomeRouter router, Descriptions descriptions, GroupCalls groups, RequestIds ids, ShardCredit credit) {
+this.credit = credit;
         this.router = router;
         this.descriptions = descriptions;
         this.groups = groups;
@@ -51,16 +59,30 @@ public final class EventSender {
     }
 
     public void send(ShardWrite write, WriteCall.Terms terms, long deadline) {
-        partsTogether += terms.mayLinger() ? write.parts() : 0;
-        Futures.detach(ids.open(id -> {
-            new ShardCall(write, id, new UnknownOutcome(), deadline).send(terms);
-            return write.done();
-        }));
+        long patience = terms.mayLinger() ? ShardCredit.SHARED_PATIENCE_MILLIS : ShardCredit.OWN_PATIENCE_MILLIS;
+        if (!credit.isShort(write.shard(), patience) || !handBackExcess(write, patience)) {
+            sendWithCredit(write, terms, deadline);
+            return;
+        }
+        int[] left = IntStream.range(0, write.parts()).filter(part -> !write.hasEnded(part)).toArray();
+        if (left.length > 0) {
+            sendWithCredit(carryOn(write, left, false), terms, deadline);
+        }
+        write.dropCall();
+        write.answered();
     }
 
     /** Sends one queued part, which follows its tenant's home. */
     public CompletableFuture<Outcomes> sendAlone(TenantEntry tenant, String spelling, EventBatch batch, long deadline) {
-        return ids.open(id -> sendAlone(tenant, spelling, batch, id, new UnknownOutcome(), deadline));
+        int shard = router.lastKnown(tenant).shard();
+        int bytes = batch.byteSize();
+        if (!isUrgent(batch.hasLinks(), bytes) && !credit.admits(shard, tenant.id(), ShardCredit.OWN_PATIENCE_MILLIS)) {
+            return CompletableFuture.failedFuture(noCredit());
+        }
+        ShardCredit.Loan loan = credit.lend(shard);
+        loan.add(tenant.id(), bytes);
+        return Futures.attempt(() -> ids.open(id -> sendAlone(tenant, spelling, batch, id, new UnknownOutcome(), deadline)))
+                .whenComplete((_, thrown) -> loan.end(tenant.id(), bytes, thrown == null));
     }
 
     public long partsTogether() {
@@ -71,8 +93,56 @@ public final class EventSender {
         return partsAlone;
     }
 
-    private CompletableFuture<Outcomes> sendAlone(
-            TenantEntry tenant, String spelling, EventBatch batch, RequestId id, UnknownOutcome doubt, long deadline) {
+    /** Returns whether there was any. */
+    private boolean handBackExcess(ShardWrite write, long patienceMillis) {
+        ServiceException refusal = null;
+        for (int part = 0; part < write.parts(); part++) {
+            if (!credit.admits(write.shard(), write.tenant(part).id(), patienceMillis)
+                    && !isUrgent(write.hasLinks(part), write.byteSize(part))) {
+                refusal = refusal == null ? noCredit() : refusal;
+                write.failed(part, refusal);
+            }
+        }
+        return refusal != null;
+    }
+
+    private static boolean isUrgent(boolean hasLinks, int bytes) {
+        return !hasLinks && bytes <= URGENT_BYTES_MAX;
+    }
+
+    private static ServiceException noCredit() {
+        return new ServiceException(
+                Failure.OVERLOADED, "a shard of this tenant is behind, and takes fewer writes until it has caught up");
+    }
+
+    private void sendWithCredit(ShardWrite write, WriteCall.Terms terms, long deadline) {
+        partsTogether += terms.mayLinger() ? write.parts() : 0;
+        write.borrow(credit.lend(write.shard()));
+        Futures.detach(ids.open(id -> {
+            new ShardCall(write, id, new UnknownOutcome(), deadline).send(terms);
+            return write.done();
+        }));
+    }
+
+    /** A new write of these parts, which end as its own do. */
+    private static ShardWrite carryOn(ShardWrite write, int[] parts, boolean allQueued) {
+        List<EventBatch> batches = Arrays.stream(parts).mapToObj(write::events).toList();
+        var rest = new ShardWrite(write.shard(), parts.length, EventBatch.byteSize(batches));
+        List<CompletableFuture<Outcomes>> results = new ArrayList<>();
+        for (int i = 0; i < parts.length; i++) {
+            if (allQueued || write.isQueued(parts[i])) {
+                rest.addQueued(write.tenant(parts[i]), write.spelling(parts[i]), batches.get(i));
+            } else {
+                rest.add(write.tenant(parts[i]), write.spelling(parts[i]), batches.get(i));
+            }
+            results.add(new CompletableFuture<>());
+            write.endWith(parts[i], results.getLast());
+        }
+        rest.onPartEnd(part -> rest.complete(part, results.get(part)));
+        return rest;
+    }
+
+    private CompletableFuture<Outcomes> sendAlone(TenantEntry tenant, String spelling, EventBatch batch, RequestId id, UnknownOutcome doubt, long deadline) {
         partsAlone++;
         IntFunction<ByteWriter> callTo = shard -> {
             var call = new WriteCall.Writer(shard, 1, batch.byteSize());
@@ -86,7 +156,9 @@ public final class EventSender {
                     if (error != null) {
                         throw error;
                     }
-                    return Outcomes.read(reply);
+                    Outcomes outcomes = Outcomes.read(reply);
+credit.granted(router.lastKnown(tenant).shard(), Grant.read(reply));
+return outcomes;
                 })
                 .exceptionallyCompose(thrown -> failure(tenant, ServiceException.of(thrown), deadline));
     }
@@ -159,9 +231,7 @@ public final class EventSender {
                     settleQueued(part, reply, wasInDoubt);
                 }
             }
-            if (reply.hasMore() && reply.u8() == WriteReply.NODE_IS_BEHIND) {
-                write.nodeIsBehind();
-            }
+            credit.granted(write.shard(), Grant.read(reply));
             return isSettled;
         }
 
@@ -227,19 +297,9 @@ public final class EventSender {
             if (parts.length <= PARTS_ALONE_MAX) {
                 Arrays.stream(parts).forEach(part -> goOnAlone(part, new UnknownOutcome(inDoubt)));
                 return;
-            }
-            List<EventBatch> batches =
-                    Arrays.stream(parts).mapToObj(write::events).toList();
-            var rest = new ShardWrite(write.shard(), parts.length, EventBatch.byteSize(batches));
-            List<CompletableFuture<Outcomes>> results = new ArrayList<>();
-            for (int i = 0; i < parts.length; i++) {
-                rest.addQueued(write.tenant(parts[i]), write.spelling(parts[i]), batches.get(i));
-                results.add(new CompletableFuture<>());
-                write.endWith(parts[i], results.getLast());
-            }
-            rest.onPartEnd(part -> rest.complete(part, results.get(part)));
-            var call = new ShardCall(rest, id, new UnknownOutcome(inDoubt), deadline);
-            Futures.onSuccess(
+}
+var call = new ShardCall(carryOn(write, parts, true), id, new UnknownOutcome(inDoubt), deadline);
+Futures.onSuccess(
                     groups.pause(), _ -> call.send(new WriteCall.Terms(terms.patienceMillis(), false, false)));
         }
 

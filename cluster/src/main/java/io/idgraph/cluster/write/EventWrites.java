@@ -1,4 +1,6 @@
 package io.idgraph.cluster.write;
+import io.idgraph.cluster.flow.Debt;
+import io.idgraph.cluster.flow.Grant;
 
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.home.Sequencers;
@@ -35,7 +37,9 @@ public final class EventWrites {
     private static final int MIXED_BATCH = -1;
 
     private final Loop loop;
-    private final Shards shards;
+    private final LeaderContext context;
+private final Sequencers sequencers;
+private final Shards shards;
     private final HomeWrites homeWrites;
     private final MultiTenantWrites mixedWrites;
     private final Map<Key, CompletableFuture<byte[]>> batchesUnderWay = new HashMap<>();
@@ -45,7 +49,9 @@ public final class EventWrites {
 
     public EventWrites(LeaderContext context, Shards shards, Sequencers sequencers, HomeWrites homeWrites) {
         loop = context.loop();
-        this.shards = shards;
+        this.context = context;
+this.sequencers = sequencers;
+this.shards = shards;
         this.homeWrites = homeWrites;
         mixedWrites = new MultiTenantWrites(context, sequencers);
     }
@@ -168,8 +174,18 @@ public final class EventWrites {
                 declined.forEach(part -> WriteReply.writeEnd(part, Outcomes::writeTo, out));
             }
             queued.forEach(part -> WriteReply.writeEnd(part, Outcomes::writeTo, out));
-            boolean isBehind = shard.isRunning() && shard.group().areFollowersBehind();
-            reply.complete(isBehind ? out.u8(WriteReply.NODE_IS_BEHIND) : out);
+            reply.complete(shard.isRunning() ? withGrant(out) : out);
+        }
+
+        private ByteWriter withGrant(ByteWriter out) {
+            List<Grant.Slowed> slowed = new ArrayList<>(0);
+            for (int part = 0; part < call.parts(); part++) {
+                Debt ofSlices = call.isQueued(part) ? sequencers.debtOfSlices(shard, call.tenant(part)) : Debt.NONE;
+                if (ofSlices.isFelt()) {
+                    slowed.add(new Grant.Slowed(call.tenant(part), ofSlices));
+                }
+            }
+            return Grant.write(shard.group().areFollowersBehind(), context.capacity().debtOf(shard.id()), slowed, context.directory().level(), out);
         }
 
         private @Nullable CompletableFuture<?> soleWork() {

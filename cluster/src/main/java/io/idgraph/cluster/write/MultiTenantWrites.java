@@ -1,4 +1,5 @@
 package io.idgraph.cluster.write;
+import io.idgraph.cluster.flow.Debt;
 
 import io.idgraph.cluster.admission.BatchLine;
 import io.idgraph.cluster.admission.WriteQueue;
@@ -75,13 +76,14 @@ final class MultiTenantWrites {
             WriteQueue.NodeBudget budget = sequencers.budget();
             IntFunction<@Nullable Sequencer> sequencerOf = sequencers.of(shard);
             boolean hasQuotas = context.directory().hasWriteQuota();
-            boolean isPaced = context.capacity().isPaced(shard.id());
+            Debt debt = context.capacity().debtOf(shard.id());
+int level = context.directory().level();
             long leastRoom = context.capacity().leastRoom(shard.id());
             for (int part = 0; part < call.parts(); part++) {
                 Sequencer sequencer = call.isQueued(part) ? null : sequencerOf.apply(call.tenant(part));
                 long needed = budget.weight() + weight + 2 * PART_WEIGHT_MAX;
                 if (sequencer != null
-                        && !(isPaced && context.capacity().isAheadOfPace(shard.id(), call.tenant(part)))
+                        && debt.allows(call.byteSize(part), true, level)
                         && weights[part] <= PART_WEIGHT_MAX
                         && (leastRoom > needed || context.capacity().room(shard.id(), call.tenant(part), true) > needed)
                         && (!hasQuotas
@@ -91,9 +93,6 @@ final class MultiTenantWrites {
                                                 shard.tenant(call.tenant(part)),
                                                 sequencer.bytesInFlight() + call.byteSize(part)))
                         && sequencer.admitPastQueue(call.byteSize(part), call.spelling(part))) {
-                    if (isPaced) {
-                        context.capacity().countTowardsPace(shard.id(), call.tenant(part), call.byteSize(part));
-                    }
                     parts.set(part);
                     sequencerOfPart[part] = sequencer;
                     bytes += call.byteSize(part);

@@ -1,4 +1,7 @@
 package io.idgraph.server.api;
+import io.idgraph.server.http.HttpLimits;
+import java.util.concurrent.TimeUnit;
+import io.idgraph.cluster.flow.Door;
 
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
@@ -32,7 +35,8 @@ public final class Api implements Application {
     private final QueryCheck queryCheck;
     private final Authenticator authenticator;
     private final MeantTenant meant;
-    private final Metrics metrics;
+    private final WriteAdmission writes;
+private final Metrics metrics;
     private final NodeHealth health;
     private final ReadShares readShares = new ReadShares();
     private final ThreadLocal<LocalLookup.Workbench> workbenches;
@@ -51,7 +55,8 @@ public final class Api implements Application {
             AdminKeys adminKeys,
             boolean openMetrics) {}
 
-    public Api(Backend backend, Metrics metrics) {
+    /** @param door the one of the process, which all its loops share */
+    public Api(Backend backend, Metrics metrics, Door door) {
         this.metrics = metrics;
         health = backend.health();
         authenticator = new Authenticator(backend.adminKeys(), backend.administration());
@@ -61,11 +66,12 @@ public final class Api implements Application {
                 new MonotonicReads.Room(),
                 new QuotaGate(backend.metering()));
         meant = tenants.meant();
+writes = new WriteAdmission(door, authenticator);
         var intake = new EventIntake(
                 backend.service(),
                 metrics,
                 health,
-                new WriteShedder(authenticator, metrics),
+                writes,
                 () -> backend.administration().level());
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
@@ -90,6 +96,13 @@ public final class Api implements Application {
         router = new Router(routes);
         queryCheck = new QueryCheck(routes);
         rehearse();
+    }
+
+    public static Door newDoor(HttpLimits limits) {
+        return new Door(
+                Door.Bounds.of(Runtime.getRuntime().availableProcessors(), limits.inFlightBytes()),
+                () -> System.nanoTime() / 1_000_000,
+                CompletableFuture.delayedExecutor(Door.CHECK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run));
     }
 
     @Override
@@ -226,7 +239,8 @@ public final class Api implements Application {
                 call.rank(),
                 hasKey ? route.kind().work : Work.OTHER,
                 maxBodyBytes,
-                () -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, () -> serve(route, call))));
+() -> route.kind() == Route.Kind.EVENTS ? writes.beforeBody(call) : CompletableFuture.completedFuture(true),
+() -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, () -> serve(route, call))));
     }
 
     /** What a read has found after a wait may date from after its key's revocation. */

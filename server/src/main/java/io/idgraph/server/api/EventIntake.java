@@ -25,13 +25,13 @@ final class EventIntake {
     private final IdentityService service;
     private final Metrics metrics;
     private final NodeHealth health;
-    private final WriteShedder shedder;
+    private final WriteAdmission admission;
     private final IntSupplier level;
     private final LongParses longParses = new LongParses();
 
-    EventIntake(IdentityService service, Metrics metrics, NodeHealth health, WriteShedder shedder, IntSupplier level) {
+    EventIntake(IdentityService service, Metrics metrics, NodeHealth health, WriteAdmission admission, IntSupplier level) {
         this.level = level;
-        this.shedder = shedder;
+        this.admission = admission;
         this.health = health;
         this.service = service;
         this.metrics = metrics;
@@ -41,8 +41,8 @@ final class EventIntake {
         return level.getAsInt();
     }
 
-    WriteShedder shedder() {
-        return shedder;
+    WriteAdmission admission() {
+        return admission;
     }
 
     /** The time of receipt. */

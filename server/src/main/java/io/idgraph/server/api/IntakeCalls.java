@@ -1,4 +1,5 @@
 package io.idgraph.server.api;
+import io.idgraph.cluster.flow.Door;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -49,12 +50,12 @@ final class IntakeCalls {
     private final IdentityService service;
     private final Authenticator authenticator;
     private final Metrics metrics;
-    private final WriteShedder shedder;
+    private final WriteAdmission admission;
     private final EventIntake intake;
 
     IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics, EventIntake intake) {
         this.intake = intake;
-        shedder = intake.shedder();
+        admission = intake.admission();
         this.tenants = tenants;
         this.service = tenants.service();
         this.authenticator = authenticator;
@@ -64,7 +65,7 @@ final class IntakeCalls {
     List<Route> routes() {
         List<Route> routes = new ArrayList<>();
         routes.add(Route.post(Route.TENANT + "/events", Access.WRITE, this::events));
-        routes.replaceAll(route -> route.withGate(shedder::checkHead));
+        
         for (String path : SEGMENT_BATCH_PATHS) {
             routes.add(sdkRoute(path, EventParser::segmentBatch));
         }
@@ -84,7 +85,7 @@ final class IntakeCalls {
                 .withGate(call -> {
                     noteLossOf(call);
                     call.request().answerStallAsOverload();
-                    shedder.checkHead(call);
+                    
                 });
     }
 
@@ -203,11 +204,11 @@ final class IntakeCalls {
 
     private CompletableFuture<Response> save(
             Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
-        return shedder.runOrRefuse(call, ticket -> parseAndWrite(call, ticket, source, parse, answer));
+        return admission.run(call, ticket -> parseAndWrite(call, ticket, source, parse, answer));
     }
 
     private CompletableFuture<Response> parseAndWrite(
-            Call call, WriteTicket ticket, String source, Function<EventParser, Submission> parse, Answer answer) {
+            Call call, Door.Ticket ticket, String source, Function<EventParser, Submission> parse, Answer answer) {
         RequestBody body = call.request().body();
         return tenants.withSpelling(call, tenant -> {
             if (EventIntake.hasWriteKey(call)) {
@@ -233,7 +234,7 @@ final class IntakeCalls {
     }
 
     private CompletableFuture<@Nullable Outcomes> write(
-            Call call, WriteTicket ticket, Tenants.Tenant tenant, Submission submission) {
+            Call call, Door.Ticket ticket, Tenants.Tenant tenant, Submission submission) {
         call.request().body().replaceWith(submission.bytes());
         if (submission.batch().count() == 0) {
             return completedFuture(null);
@@ -241,14 +242,15 @@ final class IntakeCalls {
         ticket.sending(submission.batch().count());
         IdentityService limited = tenants.serviceFor(call);
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
-        return tenants.quotas()
-                .write(
+        CompletableFuture<Outcomes> write = tenants.quotas().write(
                         call,
                         tenant.entry(),
                         submission.batch(),
                         () -> call.onLoop(() -> turn.take(
                                 call.tenant(),
                                 () -> limited.write(tenant.entry(), tenant.spellingCode(), submission.batch()))));
+        ticket.closeAfter(write.thenAccept(_ -> ticket.ended(submission.batch().count(), null, 0)));
+        return write;
     }
 
     private interface Answer {

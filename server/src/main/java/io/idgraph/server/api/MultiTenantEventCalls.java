@@ -1,4 +1,5 @@
 package io.idgraph.server.api;
+import io.idgraph.cluster.flow.Door;
 
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.server.http.RequestBody;
@@ -16,12 +17,12 @@ final class MultiTenantEventCalls {
     private final Tenants tenants;
     private final EventIntake intake;
     private final ThreadLocal<TenantTable> tables;
-    private final WriteShedder shedder;
+    private final WriteAdmission admission;
 
     MultiTenantEventCalls(Tenants tenants, EventIntake intake) {
         this.tenants = tenants;
         this.intake = intake;
-        shedder = intake.shedder();
+        admission = intake.admission();
         tables = ThreadLocal.withInitial(() -> new TenantTable(new KnownTenants(tenants)));
     }
 
@@ -29,31 +30,26 @@ final class MultiTenantEventCalls {
         return List.of(Route.post("/v1/events", Access.WRITE, this::events)
                 .asQuick()
                 .withBodyUpTo(EventIntake.BODY_BYTES_MAX)
-                .withGate(shedder::checkHead));
+                );
     }
 
     private CompletableFuture<Response> events(Call call) {
-        long timeoutMillis = call.timeoutMillis();
         String source = EventIntake.formatOf(call);
+        return admission.run(call, ticket -> parseAndSave(call, source, ticket));
+    }
+
+    private CompletableFuture<Response> parseAndSave(Call call, String source, Door.Ticket ticket) {
         ReceiptTime receipt = intake.receiptTime();
-        long now = receipt.millis();
         RequestBody body = call.request().body();
-        var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), now)
+        var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), receipt.millis())
                 .from(receipt.originOf(call))
                 .atLevel(intake.level())
                 .notingLeads(Enrichment.isAsked(call));
-        return shedder.runOrRefuse(
-                call,
-                ticket -> intake.parse(
-                                call,
-                                body.length(),
-                                () -> parser.mixedEvents(
-                                        addresseesOf(call), source.equals("segment"), EventIntake.hasWriteKey(call)))
-                        .thenCompose(mixed -> {
-                            body.replaceWith(mixed.bytes());
-                            return new MultiTenantRequest(tenants, intake, call, source, receipt)
-                                    .save(mixed, ticket, timeoutMillis);
-                        }));
+        return intake.parse(call, body.length(), () -> parser.mixedEvents(addresseesOf(call), source.equals("segment"), EventIntake.hasWriteKey(call)))
+                .thenCompose(mixed -> {
+                    body.replaceWith(mixed.bytes());
+                    return new MultiTenantRequest(tenants, intake, call, source, receipt).save(mixed, ticket, call.timeoutMillis());
+                });
     }
 
     /** On the thread that parses. */

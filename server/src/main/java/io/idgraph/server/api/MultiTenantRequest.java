@@ -1,10 +1,14 @@
 package io.idgraph.server.api;
+import java.util.Objects;
+import java.util.Map;
+import io.idgraph.server.intake.SortedParts;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.cluster.flow.Door;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.ShardWrite;
-import io.idgraph.cluster.api.WriteProgress;
 import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
@@ -32,7 +36,9 @@ final class MultiTenantRequest {
     /** One tenant that uses up the time must not cost the others their profiles. */
     private static final long LATE_LOOKUP_MILLIS = 250;
 
-    private final Tenants tenants;
+    private static final long HANDED_BACK_MILLIS = 2_000;
+
+private final Tenants tenants;
     private final EventIntake intake;
     private final Call call;
     private final String source;
@@ -46,7 +52,7 @@ final class MultiTenantRequest {
     private final Set<String> tenantsSent = ConcurrentHashMap.newKeySet();
 
     private boolean isAnswered;
-    private boolean isAnyOverQuota;
+    private boolean isAnyRefused;
 
     MultiTenantRequest(Tenants tenants, EventIntake intake, Call call, String source, ReceiptTime receipt) {
         this.tenants = tenants;
@@ -60,7 +66,7 @@ final class MultiTenantRequest {
         turn = WriteOrder.turnOf(call);
     }
 
-    CompletableFuture<Response> save(MultiTenantSubmission mixed, WriteTicket ticket, long timeoutMillis) {
+    CompletableFuture<Response> save(MultiTenantSubmission mixed, Door.Ticket ticket, long timeoutMillis) {
         tenants.meant().requireKey(call);
         receipt.requireDated(mixed.parsed());
         if (tenants.meant().followsAnyDeletion(call)) {
@@ -68,7 +74,7 @@ final class MultiTenantRequest {
         }
         return tenants.quotas()
                 .screen(call, mixed.parts())
-                .thenCompose(screened -> save(mixed, screened, ticket, timeoutMillis));
+                .thenCompose(allowed -> save(mixed, allowed, ticket, timeoutMillis));
     }
 
     /** The events of a name that nobody has are refused as ever. A successor that is only found later gets none either. */
@@ -82,25 +88,26 @@ final class MultiTenantRequest {
     }
 
     private CompletableFuture<Response> save(
-            MultiTenantSubmission mixed, List<ShardWrite> screened, WriteTicket ticket, long timeoutMillis) {
-        WriteProgress progress = ticket.sending(mixed.pileOfEvent().size());
+            MultiTenantSubmission mixed, SortedParts allowed, Door.Ticket ticket, long timeoutMillis) {
+        ticket.sending(mixed.pileOfEvent().size());
+List<ShardWrite> screened = withinShare(allowed, ticket).writes();
         List<ShardWrite> writes = new ArrayList<>(screened.size());
         for (ShardWrite write : screened) {
             if (write.done().isDone()) {
-                progress.ended(write.eventCount(0), Failure.OVER_QUOTA);
+                ticket.ended(write.eventCount(0), Failure.OVERLOADED, 0);
                 stopBehind(write.tenant(0).name(), false, write.failure(0));
             } else {
                 writes.add(write);
             }
         }
-        writes.forEach(write -> write.reportTo(progress));
+        writes.forEach(write -> write.reportTo(ticket));
         List<LateTenant> late = mixed.unparsed().stream().map(LateTenant::new).toList();
         List<CompletableFuture<?>> underWay = new ArrayList<>();
         // These hold no events or outcomes, since they are kept until the last tenant's write has ended.
         late.forEach(tenant -> underWay.add(tenant.outcomes.handle((_, _) -> true)));
         underWay.add(call.onLoop(() -> send(writes)));
         CompletableFuture<?> all = Futures.all(underWay);
-        ticket.lastUntil(all);
+        ticket.closeAfter(all);
         return call.request()
                 .within(timeoutMillis, all.copy())
                 .handle((_, _) -> {
@@ -115,12 +122,37 @@ final class MultiTenantRequest {
                     return results;
                 })
                 .thenCompose(results -> enrich(mixed, late, results, timeoutMillis)
+                        .thenCompose(_ -> pauseIfAllHandedBack(mixed, timeoutMillis))
                         .thenApply(_ -> {
                             Response response = new EventResults(
                                             results, mixed.pileOfEvent(), EventIntake.hasWriteKey(call))
                                     .toResponse();
-                            return isAnyOverQuota ? response.withHeader("retry-after", "1") : response;
+                            return isAnyRefused ? response.withHeader("retry-after", "1") : response;
                         }));
+    }
+
+    /** A tenant that holds too much of the door's credit has the largest part of most requests. */
+    private static SortedParts withinShare(SortedParts parts, Door.Ticket ticket) {
+        int largest = parts.largest();
+        if (largest < 0) {
+            return parts;
+        }
+        if (!ticket.admitsLargestPart(parts.tenants()[largest].name(), parts.unendedEvents(largest))) {
+            var refusal = new ServiceException(Failure.OVERLOADED, "the tenant is sending more than its share");
+            return parts.without(Map.of(largest, refusal));
+        }
+        var _ = Objects.requireNonNull(parts.writeOfPart()[largest]).done().thenRun(ticket::largestPartEnded);
+        return parts;
+    }
+
+    /** Only parsing shows whose events these are, so a sender that sends them again at once could keep the parser busy. */
+    private CompletableFuture<?> pauseIfAllHandedBack(MultiTenantSubmission mixed, long timeoutMillis) {
+        boolean isAllHandedBack = isAnyRefused
+                && WriteAdmission.isLarge(call.request())
+                && mixed.unparsed().isEmpty()
+                && mixed.parts().areAllOverloaded();
+        long millis = Math.min(HANDED_BACK_MILLIS, timeoutMillis / 2) - call.request().ageMillis();
+        return isAllHandedBack && millis > 0 ? call.request().sleep(millis) : completedFuture(true);
     }
 
     private CompletableFuture<?> enrich(
@@ -187,7 +219,7 @@ final class MultiTenantRequest {
      * @param failure null if the tenant's write has not ended
      */
     private void stopBehind(String tenant, boolean isSentWithOthers, @Nullable Throwable failure) {
-        isAnyOverQuota |= Unsaved.after(failure) == Unsaved.OVER_QUOTA;
+        isAnyRefused |= WriteOrder.isOverloaded(failure);
         boolean isPassedOver = !isSentWithOthers
                 && !tenantsSent.contains(tenant)
                 && (failure == null || WriteOrder.isUnavailable(failure));

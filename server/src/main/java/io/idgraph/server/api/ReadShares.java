@@ -123,6 +123,6 @@ final class ReadShares {
     }
 
     private static AdmissionQueue turns(int weightMax) {
-        return new AdmissionQueue((_, own, _, _) -> own < weightMax, COUNTS_FOR_MILLIS);
+        return new AdmissionQueue(weightMax, COUNTS_FOR_MILLIS);
     }
 }

@@ -1,4 +1,6 @@
 package io.idgraph.server.api;
+import io.idgraph.server.http.HttpLimits;
+import io.idgraph.cluster.flow.Door;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -32,6 +34,7 @@ public final class Rehearsal {
         var keys = new AdminKeys(List.of(key));
         String tenant = UUID.randomUUID().toString();
         var metrics = new Metrics();
+Door door = Api.newDoor(HttpLimits.forMemory(0));
         List<Api> apis = loops.stream()
                 .map(real -> new Api.Backend(
                         real.service(),
@@ -41,7 +44,7 @@ public final class Rehearsal {
                         new Unhindered(),
                         keys,
                         false))
-                .map(backend -> new Api(backend, metrics))
+                .map(backend -> new Api(backend, metrics, door))
                 .toList();
         String unknownKey = new Authenticator(keys, loops.getFirst().administration()).newKey();
         String lookup = "GET /v1/tenants/" + tenant + "/resolve?identifier=login:a&timeout=1";

@@ -1,4 +1,5 @@
 package io.idgraph.server.http;
+import java.util.function.Supplier;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +40,13 @@ public interface Application {
      * @param account whose share of memory the request uses
      * @param rank that of the sender's key
      * @param work says whether the node's loop may serve the request, if its body is small
+     * @param beforeBody the socket is not read until its result is done
      */
-    record Admission(String account, Rank rank, Work work, int maxBodyBytes, Endpoint endpoint) {
+    record Admission(String account, Rank rank, Work work, int maxBodyBytes, Supplier<CompletableFuture<?>> beforeBody, Endpoint endpoint) {
+        public Admission(String account, Rank rank, Work work, int maxBodyBytes, Endpoint endpoint) {
+            this(account, rank, work, maxBodyBytes, () -> CompletableFuture.completedFuture(true), endpoint);
+        }
+
         /** Whether the sender has shown a key, and so may reserve memory for bytes it has not yet sent. */
         boolean trusted() {
             return rank != Rank.KEYLESS;

@@ -25,7 +25,8 @@ final class Exchange {
 
     private final MemoryBudget budget;
     private final Channel channel;
-    private volatile boolean waitsForClient;
+    private boolean awaitsLeave;
+private volatile boolean waitsForClient;
     private volatile boolean isDisplaced;
     private @Nullable Admission admission;
     private MemoryBudget.@Nullable Lease lease;
@@ -52,6 +53,7 @@ final class Exchange {
      */
     void open(Admission admitted, Connections.Seat seat, Runnable giveWay) {
         admission = admitted;
+awaitsLeave = true;
         endUnadmitted();
         if (admitted.account().equals(Application.KEYLESS)) {
             String address = channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "";
@@ -67,6 +69,12 @@ final class Exchange {
             }
         }
         request.setBody(new RequestBody(request, admitted, lease));
+    }
+
+    /** Throws a 429 if the body has no room. */
+    void makeRoomForBody() {
+        awaitsLeave = false;
+        request.body().allocate(admission().trusted() ? request.declaredLength() : 0);
     }
 
     boolean isOpen() {
@@ -114,7 +122,8 @@ final class Exchange {
     /** Counts input that waits behind this request. Returns false if there is no room for it. */
     boolean tryHoldBacklog(int bytes) {
         if (lease != null) {
-            return lease.trySetBacklog(bytes);
+            // Requests that wait unread must not take the room of those whose turn has come.
+            return (awaitsLeave && bytes <= USUAL_BACKLOG_BYTES) || lease.trySetBacklog(bytes);
         }
         if (unadmitted == null && bytes > USUAL_BACKLOG_BYTES) {
             try {

@@ -120,9 +120,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         return worker.bridge(toLoop);
     }
 
-    HttpLimits limits() {
-        return limits;
-    }
+    
 
     ConnectionLoop loop() {
         return loop;
@@ -322,17 +320,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     private void openBody(Admission admission) {
         Exchange open = current();
+        if (mayGoOnAfter(() -> open.open(admission, seat, () -> giveWay(open)))) {
+            attempt(() -> admission.beforeBody().get().thenApply(_ -> open), this::receiveBody);
+        }
+    }
+
+    /** For the steps before a body is read. If one fails, the request has ended. */
+    private boolean mayGoOnAfter(Runnable step) {
         if (!channel.isActive()) {
-            open.release(seat);
-            return;
+            current().release(seat);
+            return false;
         }
         try {
             if (input.isCutShort()) {
                 throw noRoom();
             }
-            open.open(admission, seat, () -> giveWay(open));
+            step.run();
+            return true;
         } catch (HttpError refusal) {
             answer(refusal.toResponse());
+            return false;
+        }
+    }
+
+    private void receiveBody(Exchange open) {
+        if (!mayGoOnAfter(open::makeRoomForBody)) {
             return;
         }
         if (open.awaitsContinue) {

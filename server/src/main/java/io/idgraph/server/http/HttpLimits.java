@@ -44,11 +44,6 @@ public record HttpLimits(
                 32 * 1024);
     }
 
-    /** How much of one account's bodies may wait for their turn. */
-    public long burstBytes() {
-        return inFlightBytes / 8;
-    }
-
     /** Fewer than the connections, so that some can always give way to newcomers. */
     int requests() {
         return connections - connections / 8 - 1;

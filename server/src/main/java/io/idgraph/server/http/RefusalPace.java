@@ -1,6 +1,5 @@
 package io.idgraph.server.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * How long one thread holds back each 413 or 429. A few go at once, but clients that ignore {@code Retry-After} must not
@@ -22,9 +21,9 @@ public final class RefusalPace {
         dueAt = nowNanos;
     }
 
-    public long delayNanos(long bodyBytes, long patienceMillis, long nowNanos) {
+    public long delayNanos(long bodyBytes,  long nowNanos) {
         long delay = Math.clamp(dueAt - nowNanos, -CREDIT_NANOS, DELAY_NANOS_MAX);
         dueAt = nowNanos + delay + NANOS_PER_REFUSAL + NANOS_PER_BYTE * Math.min(bodyBytes, BYTES_MAX);
-        return delay < DELAY_NANOS_MAX ? delay : Math.max(delay, MILLISECONDS.toNanos(patienceMillis));
+        return delay;
     }
 }

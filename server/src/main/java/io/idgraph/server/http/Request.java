@@ -24,7 +24,7 @@ public final class Request {
     private long waitingSinceNanos;
     private int loop;
     private long unseenMillis;
-    private long patienceMillis;
+    
     private @Nullable Parameters parameters;
     private @Nullable RequestBody body;
     private @Nullable IntConsumer answerListener;
@@ -90,6 +90,11 @@ public final class Request {
     /** 0 if the body comes in chunks. */
     public long declaredLength() {
         return head.contentLength();
+    }
+
+    /** The declared length, or a guess at it unpacked. */
+    public long expectedBodyBytes() {
+        return body().expectedBytes(declaredLength());
     }
 
     public RequestBody body() {
@@ -216,19 +221,6 @@ public final class Request {
     /** Null if the process has never stood still. */
     public Standstills.@Nullable Standstill lastStandstill() {
         return connection.loop().standstills().last();
-    }
-
-    /** Lets a refusal be held back for this long, should the thread be swamped with them. */
-    public void setPatienceMillis(long millis) {
-        patienceMillis = millis;
-    }
-
-    long patienceMillis() {
-        return patienceMillis;
-    }
-
-    public HttpLimits limits() {
-        return connection.limits();
     }
 
     /** What the request is counted as in metrics. */

@@ -15,7 +15,9 @@ public final class RequestBody {
     /** Covers a request's objects, so that requests without bodies are bounded too. */
     static final int OVERHEAD_BYTES = 2048;
 
-    private final int limit;
+    private static final long USUAL_GZIP_RATIO = 4;
+
+private final int limit;
     private final boolean gzipped;
     private final MemoryBudget.Lease lease;
     private int expectedLength;
@@ -29,7 +31,16 @@ public final class RequestBody {
         long declared = request.declaredLength();
         checkSize(declared);
         expectedLength = declared > 0 ? (int) declared : limit;
-        resize(admission.trusted() ? (int) declared : 0);
+        }
+
+    /** A sender that has shown a key gets the memory for its whole body at once. Throws a 429 if there is none. */
+    void allocate(long trustedLength) {
+        resize((int) trustedLength);
+    }
+
+    /** What it will be once it is unpacked, about. */
+    long expectedBytes(long declaredLength) {
+        return gzipped ? Math.min(limit, USUAL_GZIP_RATIO * declaredLength) : declaredLength;
     }
 
     /** Only the first {@link #length} bytes count. */
@@ -92,7 +103,7 @@ public final class RequestBody {
             return;
         }
         var packed = new ByteArrayInputStream(bytes, 0, length);
-        int guess = (int) Math.min(limit, 4L * length);
+        int guess = (int) Math.min(limit, USUAL_GZIP_RATIO * length);
         expectedLength = limit;
         length = 0;
         bytes = EMPTY;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionQueueTest {
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private long now;
-    private final AdmissionQueue turns = new AdmissionQueue((_, own, _, _) -> own < 2, 100, () -> now, timers::add);
+    private final AdmissionQueue turns = new AdmissionQueue(2, 100, () -> now, timers::add);
 
     @Test
     void anAccountWaitsOnlyForItsOwnWork() {
@@ -56,49 +56,6 @@ class AdmissionQueueTest {
         assertThat(last).isNotDone();
         pass(20);
         assertThat(((HttpError) last.exceptionNow()).status()).isEqualTo(429);
-    }
-
-    @Test
-    void accountsThatShareOneBoundAreServedInARing() {
-        var shared = new AdmissionQueue((_, _, all, _) -> all < 1, 100, () -> now, timers::add);
-        AdmissionQueue.Turn first = shared.begin("a", 1);
-        List<String> served = new ArrayList<>();
-        for (String account : List.of("a", "a", "a", "b", "b", "c")) {
-            var _ = shared.await(account, 1, 2_000).thenAccept(turn -> {
-                served.add(account);
-                shared.end(turn);
-            });
-        }
-        shared.end(first);
-        assertThat(served).containsExactly("a", "b", "c", "a", "b", "a");
-    }
-
-    @Test
-    void aLineThatHasOverflowedStaysShortWhileTheFloodLasts() {
-        for (int i = 0; i < 50; i++) {
-            turns.requireRoomToWait("a", 98, 10);
-            turns.await("a", 2, 10_000);
-        }
-        assertThatThrownBy(() -> turns.requireRoomToWait("a", 98, 10)).isInstanceOf(HttpError.class);
-        pass(20);
-        assertThat(turns.waitingWeight()).isEqualTo(10);
-        assertThatThrownBy(() -> turns.requireRoomToWait("a", 98, 10)).isInstanceOf(HttpError.class);
-        turns.requireRoomToWait("b", 98, 10);
-
-        for (int i = 0; i < 30; i++) {
-            turns.await("a", 2, 10_000);
-        }
-        pass(2_000);
-        assertThat(turns.waitingWeight()).isGreaterThan(10);
-        turns.requireRoomToWait("a", 98, 10);
-    }
-
-    @Test
-    void behindTheClustersRefusalTheExcessIsToldItsCauseAtOnce() {
-        turns.noteRefusal(turns.begin("a", 2), "out of memory");
-        assertThatThrownBy(() -> turns.requireRoomToWait("a", 98, 10)).hasMessage("out of memory");
-        pass(100);
-        turns.requireRoomToWait("a", 98, 10);
     }
 
     private void pass(long millis) {

@@ -1,4 +1,7 @@
 package io.idgraph.server.api;
+import io.idgraph.rpc.Failure;
+import java.util.Comparator;
+import io.idgraph.cluster.flow.Door;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +20,6 @@ import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.TimeLimit;
-import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.RefusalPace;
 import io.idgraph.simulated.Machine;
@@ -30,7 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Whole nodes behind their write windows, on simulated time. Tasks, messages, parsing and refusing all take a node's one core. */
+/** Whole nodes behind their doors, on simulated time. Tasks, messages, parsing and refusing all take a node's one core. */
 final class MeteredCluster {
     private static final long MEMORY_BYTES = 8L << 30;
     private static final int TASK_MICROS = 30;
@@ -84,18 +86,16 @@ final class MeteredCluster {
         });
     }
 
-    /** Takes a request as {@link WriteShedder} and {@link MultiTenantRequest} do. */
+    /** Takes a request as {@link WriteAdmission} and {@link MultiTenantRequest} do. */
     final class Gateway {
         final Machine machine;
         final Node node;
         final Loop loop;
         final RefusalPace refusals = new RefusalPace(world.nanos());
-        final WriteWindow window = new WriteWindow(world.millis());
-        final AdmissionQueue turns = new AdmissionQueue(
-                window,
-                WriteWindow.STALLED_MILLIS,
+        final Door door = new Door(
+                Door.Bounds.of(1, HttpLimits.forMemory(MEMORY_BYTES).inFlightBytes()),
                 world::millis,
-                task -> world.schedule(AdmissionQueue.CHECK_MILLIS, task));
+                task -> world.schedule(Door.CHECK_MILLIS, task));
 
         Gateway(Machine machine, Map<String, String> seeds) throws IOException {
             this.machine = machine;
@@ -108,19 +108,12 @@ final class MeteredCluster {
         /** Gives the parts that were not saved, or fails with a 429. */
         CompletableFuture<List<Part>> post(List<Part> parts) {
             long bytes = BODY_BYTES_PER_PACKED * (long) bytesOf(parts);
-            long burstBytes = HttpLimits.forMemory(MEMORY_BYTES).burstBytes();
             long deadline = world.millis() + Call.TIMEOUT_MILLIS_MAX;
             machine.spendNanos(NANOS_PER_RECEIVED_BYTE * bytes);
-            try {
-                turns.requireRoomToWait("collector", burstBytes, Math.min(burstBytes, window.bytes()));
-            } catch (HttpError full) {
-                long nanos = refusals.delayNanos(bytes, Call.TIMEOUT_MILLIS_MAX / 2, world.nanos());
-                return Futures.sleep(loop, Math.max(0, nanos / 1_000_000))
-                        .thenCompose(_ -> CompletableFuture.failedFuture(full));
-            }
-            return turns.await("collector", bytes, Call.TIMEOUT_MILLIS_MAX / 2)
-                    .thenApply(turn -> new WriteTicket(turns, turn, window, bytes))
-                    .thenComposeAsync(
+            return door.enter(new Door.Sender("collector", null), bytes, Call.TIMEOUT_MILLIS_MAX / 2)
+                    .exceptionallyCompose(full -> Futures.sleep(loop, Math.max(0, refusals.delayNanos(bytes, world.nanos()) / 1_000_000))
+                            .thenCompose(_ -> CompletableFuture.failedFuture(full)))
+.thenComposeAsync(
                             ticket -> {
                                 machine.spendNanos(NANOS_PER_PARSED_BYTE * bytes);
                                 return save(parts, ticket, () -> deadline - world.millis());
@@ -128,13 +121,17 @@ final class MeteredCluster {
                             loop);
         }
 
-        private CompletableFuture<List<Part>> save(List<Part> parts, WriteTicket ticket, TimeLimit limit) {
+        private CompletableFuture<List<Part>> save(List<Part> parts, Door.Ticket ticket, TimeLimit limit) {
             ticket.sending(
                     parts.stream().mapToInt(part -> part.events().count()).sum());
             List<Part> unsaved = new ArrayList<>();
             List<CompletableFuture<?>> writes = new ArrayList<>();
-            parts.stream()
-                    .collect(Collectors.groupingBy(part -> part.tenant().home()))
+            Part largest = parts.stream().max(Comparator.comparing(part -> part.events().count())).orElseThrow();
+            if (!ticket.admitsLargestPart(largest.tenant().name(), largest.events().count())) {
+                unsaved.add(largest);
+                ticket.ended(largest.events().count(), Failure.OVERLOADED, 0);
+            }
+            parts.stream().filter(part -> !unsaved.contains(part)).collect(Collectors.groupingBy(part -> part.tenant().home()))
                     .forEach((shard, own) -> {
                         var write = new ShardWrite(shard, own.size(), bytesOf(own));
                         own.forEach(part -> write.add(part.tenant(), "", part.events()));
@@ -145,10 +142,10 @@ final class MeteredCluster {
                             }
                         });
                         node.service().within(limit).writeTogether(write, limit.millisLeft());
-                        writes.add(write.done());
+                        writes.add(own.contains(largest) ? write.done().thenRun(ticket::largestPartEnded) : write.done());
                     });
             return Futures.all(writes).thenApply(_ -> {
-                ticket.answered(null);
+                ticket.answered();
                 return unsaved;
             });
         }

@@ -1,4 +1,5 @@
 package io.idgraph.server.api;
+import io.idgraph.server.http.HttpLimits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,7 +76,7 @@ class OperatorCallsTest {
 
         Api api = new Api(
                 new Api.Backend(null, null, null, null, new Healthy(), new AdminKeys(List.of("key")), false),
-                new Metrics());
+                new Metrics(), Api.newDoor(HttpLimits.forMemory(0)));
 
         assertThat(api.routes().stream().map(route -> route.method() + " " + route.path()))
                 .containsExactlyInAnyOrderElementsOf(described);

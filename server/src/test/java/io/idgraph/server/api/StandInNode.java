@@ -1,4 +1,5 @@
 package io.idgraph.server.api;
+import io.idgraph.cluster.flow.Door;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -65,7 +66,8 @@ final class StandInNode implements AutoCloseable {
 
     final SystemLoop loop = new SystemLoop(InternalErrors::report, () -> System.nanoTime() + suspendedNanos.get());
     final HttpListener listener;
-    final Api api;
+    final Door door;
+final Api api;
     private final InetSocketAddress address;
 
     interface Answer {
@@ -79,7 +81,8 @@ final class StandInNode implements AutoCloseable {
     StandInNode(HttpLimits limits) throws IOException {
         returns.put("refreshTenants", completedFuture(null));
         listener = new HttpListener(List.of(loop), limits);
-        var backend = new Api.Backend(
+        door = Api.newDoor(limits);
+var backend = new Api.Backend(
                 standIn(IdentityService.class),
                 standIn(Administration.class),
                 standIn(BackupService.class),
@@ -87,7 +90,7 @@ final class StandInNode implements AutoCloseable {
                 health,
                 adminKeys,
                 false);
-        api = new Api(backend, new Metrics());
+        api = new Api(backend, new Metrics(), door);
         address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> null, api);
     }
 

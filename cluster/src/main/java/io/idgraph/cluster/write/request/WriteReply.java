@@ -12,12 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to a {@link WriteCall}. It tells how its mixed batch ended, if it had one, then each part that the batch
  * declined, and then each queued part. A batch's value is a blob of its results, and a part's is its {@code Outcomes}.
- * A call with only a batch, or only one queued part, fails as that does.
+ * A call with only a batch, or only one queued part, fails as that does. A {@code Grant} ends it.
  */
 public final class WriteReply {
-    /** Ends the reply of a leader whose followers cannot keep up. */
-    public static final int NODE_IS_BEHIND = 1;
-
     private static final Failure[] FAILURES = Failure.values();
 
     private WriteReply() {}

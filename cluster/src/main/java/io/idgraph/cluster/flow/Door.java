@@ -1,0 +1,440 @@
+package io.idgraph.cluster.flow;
+import java.util.function.BiConsumer;
+
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits one process's writes, by credit that is counted in bytes of request bodies. The credit is what keeps the
+ * cluster busy behind a short queue. Requests without any wait, and accounts take turns. Any thread may call it.
+ *
+ * <p>A request that much later ones have overtaken is waiting for one slow shard, and not for a busy cluster. Its bytes
+ * are then <em>set aside</em>: they count only towards a second bound, while {@link ShardCredit} stops more from following.
+ */
+public final class Door {
+    /** How often the waiting requests are looked at, if no write ends. */
+    public static final long CHECK_MILLIS = 20;
+
+    /** How long admitted writes should wait in the cluster's queues. */
+    private static final long QUEUE_MILLIS = 250;
+
+    /** With fewer, the parser, the disks and the rules would each wait for the others. */
+    private static final int REQUESTS_MIN = 3;
+
+    
+
+    private final Bounds bounds;
+    private final LongSupplier clock;
+    private final Executor afterPause;
+    private final Throughput saved = new Throughput();
+    private final BaseLatency latency = new BaseLatency();
+
+    /** An account is here only while it holds credit or waits. */
+    private final Map<String, Line> lines = new HashMap<>();
+
+    private final SequencedSet<Line> ring = new LinkedHashSet<>();
+    private final Map<String, Long> bytesByTenant = new HashMap<>();
+
+    /** Those that hold credit and are not set aside, oldest first. */
+    private final SequencedSet<Ticket> inStep = new LinkedHashSet<>();
+
+    private final Queue<Withheld> withheld = new PriorityQueue<>(Comparator.comparingLong(Withheld::until));
+    private long heldBytes;
+    private long inStepBytes;
+    private long unsortedBytes;
+    private long waitingBytes;
+    private int requests;
+    private long lastAdmittedAt;
+    private boolean isWatched;
+
+    /** The least and the most credit, in bytes. */
+    public record Bounds(long least, long most) {
+        private static final long MIB = 1 << 20;
+
+        /** @param requestBytesMax the memory that all requests may take */
+        public static Bounds of(int cores, long requestBytesMax) {
+            long most = Math.min(8 * MIB * Math.max(2, cores), requestBytesMax / 4);
+            return new Bounds(Math.min(most, Math.max(6 * MIB, cores * MIB)), most);
+        }
+    }
+
+    /**
+     * Whose request it is.
+     *
+     * @param account requests of one account are admitted in their order
+     * @param tenant null if the body may name many
+     */
+    public record Sender(String account, @Nullable String tenant) {}
+
+    private record Waiter(long bytes, long until, CompletableFuture<Ticket> ticket) {}
+
+    private record Withheld(Ticket ticket, long bytes, long until) {}
+
+    private static final class Line {
+        final Sender sender;
+        final Deque<Waiter> waiters = new ArrayDeque<>(0);
+        long heldBytes;
+
+        Line(Sender sender) {
+            this.sender = sender;
+        }
+    }
+
+    /** @param afterPause runs a task {@link #CHECK_MILLIS} later */
+    public Door(Bounds bounds, LongSupplier millis, Executor afterPause) {
+        this.bounds = bounds;
+        this.clock = millis;
+        this.afterPause = afterPause;
+    }
+
+    public synchronized long creditBytes() {
+        return creditAt(clock.getAsLong());
+    }
+
+    public synchronized long heldBytes() {
+        return heldBytes;
+    }
+
+    public synchronized long waitingBytes() {
+        return waitingBytes;
+    }
+
+    /** Null if the request would have to wait. */
+    public synchronized @Nullable Ticket tryEnter(Sender sender, long bytes) {
+        long now = clock.getAsLong();
+        Line line = lineOf(sender);
+        Ticket ticket = line.waiters.isEmpty() && mayEnter(line, now) ? admit(line, bytes, now) : null;
+        forgetIfIdle(line);
+        return ticket;
+    }
+
+    /** For small requests that must never wait. */
+    public synchronized Ticket enterAhead(Sender sender, long bytes) {
+        return admit(lineOf(sender), bytes, clock.getAsLong());
+    }
+
+    /** Completes on any thread: with a ticket, or as overloaded once the patience is over. */
+    public CompletableFuture<Ticket> enter(Sender sender, long bytes, long patienceMillis) {
+        return await(sender, bytes, patienceMillis, Deque::addLast);
+    }
+
+    /** The same for a request that has had its turn, and gave the credit back while its body came. */
+    public CompletableFuture<Ticket> enterAgain(Sender sender, long bytes, long patienceMillis) {
+        return await(sender, bytes, patienceMillis, Deque::addFirst);
+    }
+
+    private synchronized CompletableFuture<Ticket> await(
+            Sender sender, long bytes, long patienceMillis, BiConsumer<Deque<Waiter>, Waiter> join) {
+        Ticket atOnce = tryEnter(sender, bytes);
+        if (atOnce != null) {
+            return CompletableFuture.completedFuture(atOnce);
+        }
+        var waiter = new Waiter(bytes, clock.getAsLong() + patienceMillis, new CompletableFuture<>());
+        Line line = lineOf(sender);
+        join.accept(line.waiters, waiter);
+        waitingBytes += bytes;
+        ring.add(line);
+        watch();
+        return waiter.ticket;
+    }
+
+    private Line lineOf(Sender sender) {
+        return lines.computeIfAbsent(sender.account(), _ -> new Line(sender));
+    }
+
+    private long creditAt(long now) {
+        return Math.clamp(saved.bytesIn(latency.plus(QUEUE_MILLIS), now), bounds.least(), bounds.most());
+    }
+
+    /** An account with less than an equal share may overdraw, so it never waits for another's flood. */
+    private boolean mayEnter(Line line, long now) {
+        long credit = creditAt(now);
+        boolean mayOverdraw = line.heldBytes * lines.size() < credit && heldBytes < 3 * bounds.most();
+        return (hasRoom(now) || mayOverdraw) && !isOverShare(line.sender.tenant(), credit);
+    }
+
+    /** If slow shards hold all the credit, only a further request can overtake theirs and show that others are quick. */
+    private boolean hasRoom(long now) {
+        long credit = creditAt(now);
+        boolean isProbeDue = now - lastAdmittedAt > lateMillis();
+        return requests < REQUESTS_MIN || ((inStepBytes < credit || isProbeDue) && heldBytes < credit + bounds.most());
+    }
+
+    /** A tenant that has no neighbours may hold it all. Beside any, it must leave half as much free as it holds. */
+    private boolean isOverShare(@Nullable String tenant, long credit) {
+        long own = tenant == null ? 0 : bytesByTenant.getOrDefault(tenant, 0L);
+        long ofOthers = heldBytes - unsortedBytes - own;
+        return ofOthers > 0 && own > ofOthers && own > credit / 4 && own > 2 * (credit - heldBytes);
+    }
+
+    private long lateMillis() {
+        return latency.plus(ShardCredit.SHARED_PATIENCE_MILLIS);
+    }
+
+    private Ticket admit(Line line, long bytes, long now) {
+        var ticket = new Ticket(line, now);
+        lastAdmittedAt = now;
+        requests++;
+        inStep.add(ticket);
+        ticket.count(Math.max(1, bytes));
+        return ticket;
+    }
+
+    /** Makes the change, and admits whom that makes room for. They hear of it outside the lock, since they may begin at once. */
+    private void change(@Nullable Line line, Runnable change) {
+        List<Runnable> news = new ArrayList<>(0);
+        synchronized (this) {
+            change.run();
+            long now = clock.getAsLong();
+            while (!withheld.isEmpty() && withheld.element().until <= now) {
+                Withheld due = withheld.remove();
+                due.ticket.giveBack(due.bytes, true);
+            }
+            for (int passedOver = 0; passedOver < ring.size() && hasRoom(now); ) {
+                Line next = ring.getFirst();
+                ring.addLast(next);
+                passedOver = admitFirst(next, now, news) ? 0 : passedOver + 1;
+            }
+            while (line != null && admitFirst(line, now, news)) {}
+        }
+        news.forEach(Runnable::run);
+    }
+
+    private boolean admitFirst(Line line, long now, List<Runnable> news) {
+        if (line.waiters.isEmpty() || !mayEnter(line, now)) {
+            return false;
+        }
+        Waiter first = line.waiters.remove();
+        waitingBytes -= first.bytes;
+        Ticket ticket = admit(line, first.bytes, now);
+        news.add(() -> first.ticket.complete(ticket));
+        forgetIfIdle(line);
+        return true;
+    }
+
+    private void watch() {
+        if (!isWatched && !(ring.isEmpty() && withheld.isEmpty())) {
+            isWatched = true;
+            afterPause.execute(this::check);
+        }
+    }
+
+    private void check() {
+        List<Runnable> news = new ArrayList<>(0);
+        change(null, () -> {
+            long now = clock.getAsLong();
+            for (Line line : List.copyOf(ring)) {
+                refuseLate(line, now, news);
+            }
+        });
+        synchronized (this) {
+            long now = clock.getAsLong();
+            List.copyOf(ring).forEach(line -> admitFirst(line, now, news));
+            isWatched = false;
+            watch();
+        }
+        news.forEach(Runnable::run);
+    }
+
+    private void refuseLate(Line line, long now, List<Runnable> news) {
+        
+        line.waiters.removeIf(waiter -> {
+            boolean isLate = waiter.until < now ;
+            if (isLate) {
+                waitingBytes -= waiter.bytes;
+                news.add(() -> waiter.ticket.completeExceptionally(new ServiceException(
+                        Failure.OVERLOADED, "more is being sent than this node can take just now; nothing was saved")));
+            }
+            return isLate;
+        });
+        forgetIfIdle(line);
+    }
+
+    private void forgetIfIdle(Line line) {
+        if (line.waiters.isEmpty()) {
+            ring.remove(line);
+            if (line.heldBytes == 0) {
+                lines.remove(line.sender.account());
+            }
+        }
+        if (lines.isEmpty()
+                && (heldBytes != 0 || inStepBytes != 0 || unsortedBytes != 0 || waitingBytes != 0 || requests != 0)) {
+            throw new IllegalStateException("the door counts bytes that no account has");
+        }
+    }
+
+    private void setAsideThoseOvertakenBy(Ticket returned) {
+        while (!inStep.isEmpty() && inStep.getFirst().admittedAt < returned.admittedAt - lateMillis()) {
+            Ticket overtaken = inStep.removeFirst();
+            overtaken.isInStep = false;
+            inStepBytes -= overtaken.bytes;
+        }
+    }
+
+    /** One request's credit. It returns part by part, as the events end. */
+    public final class Ticket implements WriteProgress {
+        private final Line line;
+        private final long admittedAt;
+        private boolean isInStep = true;
+
+        /** What it holds, and how much of that is for events that have not ended. */
+        private long bytes;
+
+        private long unendedBytes;
+        private int unendedEvents;
+        private boolean isSorted;
+private volatile boolean outlivesAnswer;
+
+        /** The tenant whose share some of its bytes count towards. */
+        private @Nullable String tenant;
+
+        private long tenantBytes;
+
+        private Ticket(Line line, long admittedAt) {
+            this.line = line;
+            this.admittedAt = admittedAt;
+            tenant = line.sender.tenant();
+            isSorted = tenant != null;
+        }
+
+        /** For a body that has now been read and unpacked. */
+        public void resize(long bodyBytes) {
+            synchronized (Door.this) {
+                count(Math.max(1, bodyBytes) - unendedBytes);
+            }
+        }
+
+        /** Says how many events go to the cluster, each of which must then be reported to {@link #ended}. */
+        public void sending(int events) {
+            synchronized (Door.this) {
+                unendedEvents = events;
+                unsortedBytes -= isSorted ? 0 : bytes;
+                isSorted = true;
+            }
+        }
+
+        /**
+         * For the largest part of a request for many tenants. If this is false, the part must be handed back unsent.
+         * Otherwise it counts towards its tenant's share until {@link #largestPartEnded}.
+         */
+        public boolean admitsLargestPart(String name, int events) {
+            synchronized (Door.this) {
+                if (line.sender.tenant() != null) {
+                    return true;
+                }
+                long partBytes = bytesOf(events);
+                // The part itself is nobody's neighbour.
+                unsortedBytes += partBytes;
+                boolean isAdmitted = !isOverShare(name, creditAt(clock.getAsLong()));
+                unsortedBytes -= partBytes;
+                if (isAdmitted) {
+                    tenant = name;
+                    countForTenant(partBytes);
+                }
+                return isAdmitted;
+            }
+        }
+
+        public void largestPartEnded() {
+            synchronized (Door.this) {
+                countForTenant(line.sender.tenant() == null ? -tenantBytes : 0);
+            }
+        }
+
+        @Override
+        public void ended(int events, @Nullable Failure failure, long withheldMillis) {
+            change(line, () -> {
+                long now = clock.getAsLong();
+                long endedBytes = bytesOf(events);
+                boolean isSaved = failure == null && unendedEvents > 0 && events > 0;
+                unendedBytes -= endedBytes;
+                unendedEvents -= Math.min(events, unendedEvents);
+                if (isSaved) {
+                    saved.add(endedBytes, now);
+                    latency.add(now - admittedAt, !ring.isEmpty() && creditAt(now) > bounds.least(), now);
+                }
+                if (withheldMillis > 0) {
+                    withheld.add(new Withheld(this, endedBytes, now + Math.min(withheldMillis, Debt.FREE_MILLIS)));
+                    watch();
+                } else {
+                    giveBack(endedBytes, isSaved);
+                }
+            });
+        }
+
+        /** For writes that go on if a short {@code timeout} ends their request. */
+        public void closeAfter(CompletableFuture<?> writes) {
+            outlivesAnswer = true;
+            var _ = writes.whenComplete((_, _) -> close());
+        }
+
+        public void answered() {
+            if (!outlivesAnswer) {
+                close();
+            }
+        }
+
+        /** Returns the credit of all that {@link #ended} has not heard of. It may be called again. */
+        public void close() {
+            ended(Integer.MAX_VALUE, Failure.UNAVAILABLE, 0);
+        }
+
+        private long bytesOf(int events) {
+            return events >= unendedEvents ? unendedBytes : unendedBytes * events / unendedEvents;
+        }
+
+        private void giveBack(long returned, boolean wasSaved) {
+            if (returned == 0) {
+                return;
+            }
+            hold(-returned);
+            if (bytes == 0) {
+                requests--;
+                inStep.remove(this);
+                forgetIfIdle(line);
+            }
+            if (wasSaved) {
+                setAsideThoseOvertakenBy(this);
+            }
+        }
+
+        private void count(long more) {
+            unendedBytes += more;
+            hold(more);
+        }
+
+        private void hold(long more) {
+            bytes += more;
+            if (bytes < unendedBytes) {
+                throw new IllegalStateException("credit has returned before its events ended");
+            }
+            line.heldBytes += more;
+            heldBytes += more;
+            inStepBytes += isInStep ? more : 0;
+            unsortedBytes += isSorted ? 0 : more;
+            countForTenant(line.sender.tenant() != null ? more : Math.min(0, bytes - tenantBytes));
+        }
+
+        private void countForTenant(long more) {
+            if (tenant != null && more != 0) {
+                tenantBytes += more;
+                bytesByTenant.merge(tenant, more, (held, added) -> held + added == 0 ? null : held + added);
+            }
+        }
+    }
+}

@@ -1,0 +1,236 @@
+package io.idgraph.cluster.flow;
+
+import static io.idgraph.cluster.flow.FlowModel.BOUNDS;
+import static io.idgraph.cluster.flow.FlowModel.COLLECTOR;
+import static io.idgraph.cluster.flow.FlowModel.EVENTS;
+import static io.idgraph.cluster.flow.FlowModel.SHARDS;
+import static io.idgraph.cluster.flow.FlowModel.TENANTS;
+import static io.idgraph.cluster.flow.FlowModel.TIME_LIMIT_MILLIS;
+import static io.idgraph.cluster.flow.FlowModel.eventsWith;
+import static io.idgraph.cluster.flow.FlowModel.ownPathOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.flow.FlowModel.Counts;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One test for each property. {@code -Dseed=N} gives other arrival times. */
+class FlowControlTest {
+    private static final long MIB = 1 << 20;
+
+    private final FlowModel model = new FlowModel(Long.getLong("seed", 1));
+    private final Door door = model.door;
+
+    @AfterEach
+    void allCreditReturns() {
+        model.run(30);
+        assertThat(door.heldBytes()).isZero();
+        assertThat(door.waitingBytes()).isZero();
+        assertThat(model.credit.heldBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 50, 150})
+    void aFloodIsSavedAtTheClustersRateWithShortQueuesAndLeavesNoWaitBehind(int rate) {
+        model.requestsPerSecond = rate;
+        model.offer(5 * rate, 10).run(10);
+        Counts flood = model.offer(5 * rate, 10).run(10);
+        assertThat(flood.savedRequests()).isGreaterThanOrEqualTo(rate * 10 * 95 / 100);
+        assertThat(flood.parsed).isLessThanOrEqualTo(rate * 10 * 105 / 100);
+        assertThat(flood.handedBack()).isZero();
+        assertThat(flood.longestInCluster).isLessThan(Math.max(700, 25_000 / rate));
+
+        model.offer(rate / 2, 8).run(8);
+        Counts after = model.offer(rate / 2, 2).run(2);
+        assertThat(after.refused).isZero();
+        assertThat(after.longestAtDoor(COLLECTOR)).isZero();
+    }
+
+    @Test
+    void aColdClusterQueuesHalfOfItsWarmRate() {
+        for (int rate : new int[] {5, 10, 15, 20, 25, 30, 35, 40, 45, 50, 50, 50}) {
+            model.requestsPerSecond = rate;
+            Counts second = model.offer(25, 1).run(1);
+            assertThat(second.refused + second.handedBack()).isZero();
+        }
+        assertThat(model.counts.longestAtDoor(COLLECTOR)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {45, 110})
+    void theRateIsNoFixedWindowOverTheRoundTrip(int rate) {
+        model.requestsPerSecond = 500;
+        model.offer(rate, 3).run(3);
+        Arrays.fill(model.delayMillis, 400);
+        Counts change = model.offer(rate, 20).run(20);
+        assertThat(change.refused + change.handedBack()).isZero();
+        assertThat(model.offer(rate, 5).run(5).longestAtDoor(COLLECTOR)).isZero();
+    }
+
+    @Test
+    void aClusterFarSlowerThanItsFloodFinishesAllThatIsLetIn() {
+        model.requestsPerSecond = 4;
+        Counts flood = model.offer(200, 20).run(20);
+        assertThat(flood.longestInCluster).isLessThan(TIME_LIMIT_MILLIS);
+        assertThat(flood.savedRequests()).isGreaterThanOrEqualTo(76);
+    }
+
+    @Test
+    void timeAloneReturnsNoCreditAndHandsNothingBack() {
+        model.offer(35, 3).run(3);
+        Arrays.fill(model.delayMillis, TIME_LIMIT_MILLIS);
+        Counts stall = model.offer(200, 6).run(6);
+        assertThat(stall.mostHeld).isLessThan(2 * BOUNDS.least());
+        assertThat(stall.handedBack()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2_000, TIME_LIMIT_MILLIS})
+    void slowOrDeadShardsDelayNoOthers(long millis) {
+        model.offer(35, 3).run(3);
+        Arrays.fill(model.delayMillis, 0, 3, millis);
+        Counts trouble = model.offer(35, 20).run(20);
+        assertThat(trouble.refused).isZero();
+        assertThat(trouble.longestAtDoor(COLLECTOR)).isZero();
+        for (int tenant = 0; tenant < TENANTS; tenant++) {
+            assertThat(trouble.handedBack[tenant] > 0).isEqualTo(tenant % SHARDS < 3);
+        }
+    }
+
+    @Test
+    void norIfTheyHoldAllTheCreditBeforeAnyOtherIsAsked() {
+        model.delayMillis[0] = TIME_LIMIT_MILLIS;
+        model.offer(COLLECTOR, 22, 1, () -> eventsWith(0, EVENTS)).run(1);
+        Counts others = model.offer(COLLECTOR, 30, 2, () -> eventsWith(1, EVENTS)).run(3);
+        assertThat(others.saved[1]).isEqualTo(60L * EVENTS);
+    }
+
+    @Test
+    void aBackedUpShardLetsNoFloodThroughToTheOthers() {
+        model.delayMillis[0] = 3_000;
+        model.offer(250, 10).run(10);
+        Counts flood = model.offer(250, 10).run(10);
+        assertThat(flood.longestInCluster).isLessThan(3_000 + 700);
+        assertThat(flood.savedRequests()).isGreaterThanOrEqualTo(500 * 90 / 100);
+        assertThat(flood.mostHeld).isLessThan(BOUNDS.most());
+    }
+
+    @Test
+    void aTenantThatFloodsSharedRequestsIsHandedBackAndItsNeighboursAreNot() {
+        model.offer(25, 3).run(3);
+        Counts flood = model.offer(COLLECTOR, 125, 10, () -> eventsWith(0, EVENTS - 10 * (TENANTS - 1)))
+                .run(10);
+        assertThat(flood.longestAtDoor(COLLECTOR)).isLessThan(300);
+        assertThat(flood.longestInCluster).isLessThan(700);
+        assertThat(flood.handedBack()).isPositive().isEqualTo(flood.handedBack[0]);
+        assertThat(flood.savedRequests()).as("the tenant gets what is left").isGreaterThan(500 * 90 / 100);
+    }
+
+    @Test
+    void onItsOwnPathItWaitsAndItsNeighboursDoNot() {
+        model.offer(25, 3).run(3);
+        model.offer(ownPathOf(0), 200, 12, () -> eventsWith(0, EVENTS));
+        model.offer(25, 2).run(2);
+        Counts flood = model.offer(25, 10).run(10);
+        assertThat(flood.longestAtDoor(COLLECTOR)).isZero();
+        assertThat(flood.longestAtDoor(ownPathOf(0))).isGreaterThan(3_000);
+assertThat(flood.handedBack()).as("only its own parts of the shared requests").isEqualTo(flood.handedBack[0]);
+        assertThat(flood.savedRequests()).isGreaterThan(500 * 90 / 100);
+    }
+
+    @Test
+    void aTenantWithoutNeighboursIsNeverHandedBack() {
+        Counts flood = model.offer(COLLECTOR, 250, 10, () -> eventsWith(0, EVENTS)).run(10);
+        assertThat(flood.handedBack()).isZero();
+        assertThat(flood.savedRequests()).isGreaterThan(500 * 95 / 100);
+    }
+
+    @Test
+    void aQuietAccountDoesNotWaitForAFlood() {
+        model.offer(250, 10).offer(ownPathOf(1), 2, 10, () -> eventsWith(1, EVENTS));
+        Counts flood = model.run(10);
+        assertThat(flood.longestAtDoor(COLLECTOR)).isGreaterThan(3_000);
+        assertThat(flood.longestAtDoor(ownPathOf(1))).isZero();
+    }
+
+    @Test
+    void followersThatAreBehindSlowTheWritesWithoutStoppingThem() {
+        model.requestsPerSecond = 1_000;
+        model.offer(200, 3).run(3);
+        Arrays.fill(model.grants, Grant.FOLLOWERS_BEHIND);
+        model.offer(200, 6).run(6);
+        Counts slowed = model.offer(200, 2).run(2);
+        assertThat(slowed.parsed / 2).isBetween(30, 100);
+        assertThat(slowed.handedBack()).isZero();
+
+        Arrays.fill(model.grants, Grant.AT_ONCE);
+        model.offer(200, 8).run(8);
+        assertThat(model.offer(200, 1).run(1).longestAtDoor(COLLECTOR)).isZero();
+    }
+
+    @Test
+    void accountsTakeTurnsAndEachKeepsItsOrder() {
+        List<Door.Ticket> full = fillBeyondAnyOverdraft();
+        List<String> admitted = new ArrayList<>();
+        for (String name : List.of("a1", "a2", "a3", "b1", "b2", "c1")) {
+            var _ = door.enter(new Door.Sender(name.substring(0, 1), null), 1, 1_000)
+                    .thenAccept(ticket -> {
+                        admitted.add(name);
+                        model.after(1, ticket::close);
+                    });
+        }
+        assertThat(admitted).isEmpty();
+        full.forEach(Door.Ticket::close);
+        assertThat(admitted).containsExactly("a1", "b1", "c1", "a2", "b2", "a3");
+    }
+
+    @Test
+    void aSmallRequestDoesNotPassItsAccountsEarlierOnes() {
+        List<Door.Ticket> full = IntStream.range(0, 3)
+                .mapToObj(_ -> door.enterAhead(COLLECTOR, 2 * MIB))
+                .toList();
+        CompletableFuture<Door.Ticket> first = door.enter(COLLECTOR, MIB, 5_000);
+        model.now += 1_000;
+        assertThat(door.tryEnter(COLLECTOR, 1)).isNull();
+        model.now -= 1_000;
+        full.forEach(Door.Ticket::close);
+        first.resultNow().close();
+    }
+
+    @Test
+    void onlyARequestThatHasUsedUpItsPatienceIsRefused() {
+        List<Door.Ticket> full = fillBeyondAnyOverdraft();
+        CompletableFuture<Door.Ticket> patient = door.enter(COLLECTOR, MIB, 3_500);
+        CompletableFuture<Door.Ticket> hurried = door.enter(COLLECTOR, MIB, 500);
+        model.run(1);
+        assertThat(ServiceException.of(hurried.exceptionNow()).failure()).isEqualTo(Failure.OVERLOADED);
+        assertThat(patient).isNotDone();
+        full.forEach(Door.Ticket::close);
+        patient.resultNow().close();
+    }
+
+    @Test
+    void creditOutlivesAnEarlyAnswer() {
+        Door.Ticket ticket = door.enterAhead(COLLECTOR, MIB);
+        var writes = new CompletableFuture<Void>();
+        ticket.closeAfter(writes);
+        ticket.answered();
+        assertThat(door.heldBytes()).isEqualTo(MIB);
+        writes.complete(null);
+    }
+
+    private List<Door.Ticket> fillBeyondAnyOverdraft() {
+        return IntStream.range(0, 3)
+                .mapToObj(_ -> door.enterAhead(new Door.Sender("earlier", null), 3 * BOUNDS.most()))
+                .toList();
+    }
+}
