@@ -1,6 +1,6 @@
 package io.idgraph.server;
-import io.idgraph.cluster.flow.Door;
 
+import io.idgraph.cluster.flow.Door;
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
@@ -215,7 +215,10 @@ public final class NodeProcess implements AutoCloseable {
         credentials.keepCurrent(network, metrics);
         watchProcess(first);
         Door door = Api.newDoor(HttpLimits.forMemory(options.memoryBytes()));
-        metrics.gauge("idgraph.writes.window.bytes", "How much of request bodies this node lets in at once", door::creditBytes);
+        metrics.gauge(
+                "idgraph.writes.window.bytes",
+                "How much of request bodies this node lets in at once",
+                door::creditBytes);
         metrics.gauge("idgraph.writes.admitted.bytes", "Request bodies whose events are under way", door::heldBytes);
         metrics.gauge("idgraph.writes.waiting.bytes", "Request bodies that wait to be let in", door::waitingBytes);
         Rehearsal.run(listener, serving.stream().map(this::backendOf).toList());

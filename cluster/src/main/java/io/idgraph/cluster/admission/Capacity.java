@@ -1,7 +1,7 @@
 package io.idgraph.cluster.admission;
-import io.idgraph.cluster.flow.Debt;
 
 import io.idgraph.cluster.admission.PeerRooms.Shortage;
+import io.idgraph.cluster.flow.Debt;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
@@ -66,7 +66,7 @@ public final class Capacity {
 
     private final PeerRooms peers;
     private final BlockHolds holds;
-    
+
     private final Int2LongMap ceilings = new Int2LongOpenHashMap();
     private Int2ObjectMap<MemorySurvey.Use> largeTenants = Int2ObjectMaps.emptyMap();
     private MemorySurvey survey = MemorySurvey.AMPLE;

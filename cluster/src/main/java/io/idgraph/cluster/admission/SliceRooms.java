@@ -1,6 +1,6 @@
 package io.idgraph.cluster.admission;
-import io.idgraph.cluster.flow.Debt;
 
+import io.idgraph.cluster.flow.Debt;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.rpc.Futures;
 import java.util.HashSet;
@@ -49,7 +49,8 @@ public final class SliceRooms {
         Debt deepest = Debt.NONE;
         if (!low.isEmpty()) {
             for (int shard : home.view().placement().shards()) {
-                deepest = deepest.orMore(low.getOrDefault(shard, ShardRoom.AMPLE).debt());
+                deepest =
+                        deepest.orMore(low.getOrDefault(shard, ShardRoom.AMPLE).debt());
             }
         }
         return deepest;

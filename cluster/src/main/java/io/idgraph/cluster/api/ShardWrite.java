@@ -1,7 +1,7 @@
 package io.idgraph.cluster.api;
-import io.idgraph.cluster.flow.WriteProgress;
-import io.idgraph.cluster.flow.ShardCredit;
 
+import io.idgraph.cluster.flow.ShardCredit;
+import io.idgraph.cluster.flow.WriteProgress;
 import io.idgraph.cluster.write.request.WriteCall;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
@@ -37,7 +37,7 @@ public final class ShardWrite {
     private final int shard;
     private final TenantEntry[] tenants;
     private final int[] tenantIds;
-private final String[] spellings;
+    private final String[] spellings;
     private final int[] eventCounts;
     private final int[] starts;
     private final int[] lengths;
@@ -55,15 +55,14 @@ private final String[] spellings;
     private int parts;
     private int partsEnded;
     private int savedUnreported;
-private ShardCredit.@Nullable Loan loan;
-
+    private ShardCredit.@Nullable Loan loan;
 
     /** Just so many parts must then be added, whose batches have so many bytes in all. */
     public ShardWrite(int shard, int partCount, int batchBytes) {
         this.shard = shard;
         tenants = new TenantEntry[partCount];
         tenantIds = new int[partCount];
-spellings = new String[partCount];
+        spellings = new String[partCount];
         eventCounts = new int[partCount];
         starts = new int[partCount];
         lengths = new int[partCount];
@@ -103,7 +102,7 @@ spellings = new String[partCount];
             queued.set(part);
         }
         tenants[part] = tenant;
-tenantIds[part] = tenantId;
+        tenantIds[part] = tenantId;
         spellings[part] = spelling;
         eventCounts[part] = events;
         lengths[part] = batchBytes;
@@ -136,10 +135,10 @@ tenantIds[part] = tenantId;
     }
 
     public int byteSize(int part) {
-return lengths[part];
-}
+        return lengths[part];
+    }
 
-public int eventCount(int part) {
+    public int eventCount(int part) {
         return eventCounts[part];
     }
 

@@ -1,5 +1,4 @@
 package io.idgraph.cluster.flow;
-import java.util.function.BiConsumer;
 
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -16,6 +15,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +35,6 @@ public final class Door {
 
     /** With fewer, the parser, the disks and the rules would each wait for the others. */
     private static final int REQUESTS_MIN = 3;
-
-    
 
     private final Bounds bounds;
     private final LongSupplier clock;
@@ -252,9 +250,9 @@ public final class Door {
     }
 
     private void refuseLate(Line line, long now, List<Runnable> news) {
-        
+
         line.waiters.removeIf(waiter -> {
-            boolean isLate = waiter.until < now ;
+            boolean isLate = waiter.until < now;
             if (isLate) {
                 waitingBytes -= waiter.bytes;
                 news.add(() -> waiter.ticket.completeExceptionally(new ServiceException(
@@ -298,7 +296,7 @@ public final class Door {
         private long unendedBytes;
         private int unendedEvents;
         private boolean isSorted;
-private volatile boolean outlivesAnswer;
+        private volatile boolean outlivesAnswer;
 
         /** The tenant whose share some of its bytes count towards. */
         private @Nullable String tenant;

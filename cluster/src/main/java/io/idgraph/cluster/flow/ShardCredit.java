@@ -42,7 +42,7 @@ public final class ShardCredit {
 
     private record Term(long withheldMillis, long until) {}
 
-private static final class Account {
+    private static final class Account {
         final Throughput saved = new Throughput();
         final SequencedSet<Loan> open = new LinkedHashSet<>();
         final Queue<Withheld> withheld = new PriorityQueue<>(Comparator.comparingLong(Withheld::until));
@@ -78,7 +78,9 @@ private static final class Account {
     public boolean isShort(int shard, long patienceMillis) {
         Account account = accounts.get(shard);
         return account != null
-                && (hasOvertakenCall(account, patienceMillis) || account.withheldMillis > Debt.FREE_MILLIS || !account.slowed.isEmpty());
+                && (hasOvertakenCall(account, patienceMillis)
+                        || account.withheldMillis > Debt.FREE_MILLIS
+                        || !account.slowed.isEmpty());
     }
 
     /** If not, the tenant's part must be handed back unsent. */
@@ -146,7 +148,6 @@ private static final class Account {
         private final Account account;
         private final long sentAt;
         private int openParts;
-        
 
         private Loan(Account account, long sentAt) {
             this.account = account;
@@ -178,7 +179,7 @@ private static final class Account {
             if (--openParts == 0) {
                 account.open.remove(this);
             }
-}
+        }
 
         private void noteSaved(long bytes) {
             long now = clock.getAsLong();

@@ -24,4 +24,3 @@
  * more gateways than a shard can serve.
  */
 package io.idgraph.cluster.flow;
-

@@ -1,5 +1,4 @@
 package io.idgraph.cluster.gateway;
-import io.idgraph.cluster.flow.ShardCredit;
 
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.Comparison;
@@ -19,6 +18,7 @@ import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.comparison.Comparisons;
+import io.idgraph.cluster.flow.ShardCredit;
 import io.idgraph.cluster.history.FeedNews;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.route.Descriptions;

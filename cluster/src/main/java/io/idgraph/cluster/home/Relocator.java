@@ -96,7 +96,8 @@ final class Relocator {
         return !home.rules().lookupCoverage().isComplete()
                 && wish.wantedShards().size() > 1
                 && home.view().placement().shards().size() > 1
-                && sender.rooms().least(home).of(true) > 0 && !sender.rooms().debt(home).isFelt();
+                && sender.rooms().least(home).of(true) > 0
+                && !sender.rooms().debt(home).isFelt();
     }
 
     private @Nullable TenantEntry wish() {

@@ -1,10 +1,10 @@
 package io.idgraph.cluster.home;
-import io.idgraph.cluster.flow.Debt;
 
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.IdentifierQuotas;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.flow.Debt;
 import io.idgraph.cluster.shard.LoadReport;
 import io.idgraph.cluster.shard.News;
 import io.idgraph.cluster.shard.Shard;

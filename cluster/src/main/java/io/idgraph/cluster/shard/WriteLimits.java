@@ -1,7 +1,7 @@
 package io.idgraph.cluster.shard;
 
 /**
- * The bounds on packed events between their arrival at a leader and their being run. The gateways' windows keep writes
+ * The bounds on packed events between their arrival at a leader and their being run. The gateways' credit keeps writes
  * well within them, so they bind only when a shard stalls, or when many gateways feed one home.
  */
 public final class WriteLimits {
@@ -17,11 +17,11 @@ public final class WriteLimits {
     /** The most that a tenant's unfinished writes could add to the tables. */
     public static final long QUEUE_WEIGHT = 4L * QUEUE_BYTES;
 
-    /** A queue whose oldest write has waited longer takes no more. The gateways' windows have shrunk well before. */
+    /** A queue whose oldest write has waited longer takes no more. Its gateways have handed back the excess well before. */
     public static final long QUEUE_MILLIS = 1_500;
 
-    /** What a whole tenant may have proposed and not yet run. */
-    public static final int PROPOSED_BYTES = QUEUE_BYTES / 16;
+    /** What a whole tenant may have proposed and not yet run. With less, the round trips of a commit would set its rate. */
+    public static final int PROPOSED_BYTES = QUEUE_BYTES / 2;
 
     /** So little waits out an election in place of being refused. */
     public static final int ALWAYS_QUEUED_BYTES = QUEUE_BYTES / 32;

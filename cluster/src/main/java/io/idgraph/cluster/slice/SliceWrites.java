@@ -21,9 +21,9 @@ public record SliceWrites(Shards shards, Capacity capacity, Censuses censuses, L
     public void serve(Calls calls) {
         calls.serve(Method.DELIVER_WRITE_SET, (_, in) -> {
             Shard shard = shards.leader(in.smallVarint());
-            
+
             var command = Command.ofChunk(Command.Kind.WRITE_SET, in);
-            
+
             return shard.propose(command)
                     .whenComplete((_, thrown) -> askForCensusIfDisagreeing(shard, thrown))
                     .thenApply(_ -> new ByteWriter()

@@ -1,9 +1,8 @@
 package io.idgraph.cluster.write;
-import java.util.stream.IntStream;
-import io.idgraph.cluster.flow.Grant;
-import io.idgraph.cluster.flow.ShardCredit;
 
 import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.cluster.flow.Grant;
+import io.idgraph.cluster.flow.ShardCredit;
 import io.idgraph.cluster.route.Descriptions;
 import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.write.request.MultiTenantBatch;
@@ -28,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Makes {@link WriteCall}s. Whatever an answer leaves open is sent again under the same ID, so the receipts
@@ -46,12 +46,13 @@ public final class EventSender {
     private final Descriptions descriptions;
     private final GroupCalls groups;
     private final RequestIds ids;
-private final ShardCredit credit;
+    private final ShardCredit credit;
     private long partsTogether;
     private long partsAlone;
 
-    public EventSender(HomeRouter router, Descriptions descriptions, GroupCalls groups, RequestIds ids, ShardCredit credit) {
-this.credit = credit;
+    public EventSender(
+            HomeRouter router, Descriptions descriptions, GroupCalls groups, RequestIds ids, ShardCredit credit) {
+        this.credit = credit;
         this.router = router;
         this.descriptions = descriptions;
         this.groups = groups;
@@ -64,7 +65,9 @@ this.credit = credit;
             sendWithCredit(write, terms, deadline);
             return;
         }
-        int[] left = IntStream.range(0, write.parts()).filter(part -> !write.hasEnded(part)).toArray();
+        int[] left = IntStream.range(0, write.parts())
+                .filter(part -> !write.hasEnded(part))
+                .toArray();
         if (left.length > 0) {
             sendWithCredit(carryOn(write, left, false), terms, deadline);
         }
@@ -81,7 +84,8 @@ this.credit = credit;
         }
         ShardCredit.Loan loan = credit.lend(shard);
         loan.add(tenant.id(), bytes);
-        return Futures.attempt(() -> ids.open(id -> sendAlone(tenant, spelling, batch, id, new UnknownOutcome(), deadline)))
+        return Futures.attempt(
+                        () -> ids.open(id -> sendAlone(tenant, spelling, batch, id, new UnknownOutcome(), deadline)))
                 .whenComplete((_, thrown) -> loan.end(tenant.id(), bytes, thrown == null));
     }
 
@@ -142,7 +146,8 @@ this.credit = credit;
         return rest;
     }
 
-    private CompletableFuture<Outcomes> sendAlone(TenantEntry tenant, String spelling, EventBatch batch, RequestId id, UnknownOutcome doubt, long deadline) {
+    private CompletableFuture<Outcomes> sendAlone(
+            TenantEntry tenant, String spelling, EventBatch batch, RequestId id, UnknownOutcome doubt, long deadline) {
         partsAlone++;
         IntFunction<ByteWriter> callTo = shard -> {
             var call = new WriteCall.Writer(shard, 1, batch.byteSize());
@@ -157,8 +162,8 @@ this.credit = credit;
                         throw error;
                     }
                     Outcomes outcomes = Outcomes.read(reply);
-credit.granted(router.lastKnown(tenant).shard(), Grant.read(reply));
-return outcomes;
+                    credit.granted(router.lastKnown(tenant).shard(), Grant.read(reply));
+                    return outcomes;
                 })
                 .exceptionallyCompose(thrown -> failure(tenant, ServiceException.of(thrown), deadline));
     }
@@ -297,9 +302,9 @@ return outcomes;
             if (parts.length <= PARTS_ALONE_MAX) {
                 Arrays.stream(parts).forEach(part -> goOnAlone(part, new UnknownOutcome(inDoubt)));
                 return;
-}
-var call = new ShardCall(carryOn(write, parts, true), id, new UnknownOutcome(inDoubt), deadline);
-Futures.onSuccess(
+            }
+            var call = new ShardCall(carryOn(write, parts, true), id, new UnknownOutcome(inDoubt), deadline);
+            Futures.onSuccess(
                     groups.pause(), _ -> call.send(new WriteCall.Terms(terms.patienceMillis(), false, false)));
         }
 

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.write;
-import io.idgraph.cluster.flow.Debt;
-import io.idgraph.cluster.flow.Grant;
 
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.flow.Debt;
+import io.idgraph.cluster.flow.Grant;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -38,8 +38,8 @@ public final class EventWrites {
 
     private final Loop loop;
     private final LeaderContext context;
-private final Sequencers sequencers;
-private final Shards shards;
+    private final Sequencers sequencers;
+    private final Shards shards;
     private final HomeWrites homeWrites;
     private final MultiTenantWrites mixedWrites;
     private final Map<Key, CompletableFuture<byte[]>> batchesUnderWay = new HashMap<>();
@@ -50,8 +50,8 @@ private final Shards shards;
     public EventWrites(LeaderContext context, Shards shards, Sequencers sequencers, HomeWrites homeWrites) {
         loop = context.loop();
         this.context = context;
-this.sequencers = sequencers;
-this.shards = shards;
+        this.sequencers = sequencers;
+        this.shards = shards;
         this.homeWrites = homeWrites;
         mixedWrites = new MultiTenantWrites(context, sequencers);
     }
@@ -185,7 +185,12 @@ this.shards = shards;
                     slowed.add(new Grant.Slowed(call.tenant(part), ofSlices));
                 }
             }
-            return Grant.write(shard.group().areFollowersBehind(), context.capacity().debtOf(shard.id()), slowed, context.directory().level(), out);
+            return Grant.write(
+                    shard.group().areFollowersBehind(),
+                    context.capacity().debtOf(shard.id()),
+                    slowed,
+                    context.directory().level(),
+                    out);
         }
 
         private @Nullable CompletableFuture<?> soleWork() {

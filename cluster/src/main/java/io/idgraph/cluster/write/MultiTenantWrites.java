@@ -1,9 +1,9 @@
 package io.idgraph.cluster.write;
-import io.idgraph.cluster.flow.Debt;
 
 import io.idgraph.cluster.admission.BatchLine;
 import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.flow.Debt;
 import io.idgraph.cluster.home.Sequencer;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.shard.Shard;
@@ -77,7 +77,7 @@ final class MultiTenantWrites {
             IntFunction<@Nullable Sequencer> sequencerOf = sequencers.of(shard);
             boolean hasQuotas = context.directory().hasWriteQuota();
             Debt debt = context.capacity().debtOf(shard.id());
-int level = context.directory().level();
+            int level = context.directory().level();
             long leastRoom = context.capacity().leastRoom(shard.id());
             for (int part = 0; part < call.parts(); part++) {
                 Sequencer sequencer = call.isQueued(part) ? null : sequencerOf.apply(call.tenant(part));

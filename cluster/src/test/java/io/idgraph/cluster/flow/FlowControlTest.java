@@ -110,7 +110,8 @@ class FlowControlTest {
     void norIfTheyHoldAllTheCreditBeforeAnyOtherIsAsked() {
         model.delayMillis[0] = TIME_LIMIT_MILLIS;
         model.offer(COLLECTOR, 22, 1, () -> eventsWith(0, EVENTS)).run(1);
-        Counts others = model.offer(COLLECTOR, 30, 2, () -> eventsWith(1, EVENTS)).run(3);
+        Counts others =
+                model.offer(COLLECTOR, 30, 2, () -> eventsWith(1, EVENTS)).run(3);
         assertThat(others.saved[1]).isEqualTo(60L * EVENTS);
     }
 
@@ -143,13 +144,16 @@ class FlowControlTest {
         Counts flood = model.offer(25, 10).run(10);
         assertThat(flood.longestAtDoor(COLLECTOR)).isZero();
         assertThat(flood.longestAtDoor(ownPathOf(0))).isGreaterThan(3_000);
-assertThat(flood.handedBack()).as("only its own parts of the shared requests").isEqualTo(flood.handedBack[0]);
+        assertThat(flood.handedBack())
+                .as("only its own parts of the shared requests")
+                .isEqualTo(flood.handedBack[0]);
         assertThat(flood.savedRequests()).isGreaterThan(500 * 90 / 100);
     }
 
     @Test
     void aTenantWithoutNeighboursIsNeverHandedBack() {
-        Counts flood = model.offer(COLLECTOR, 250, 10, () -> eventsWith(0, EVENTS)).run(10);
+        Counts flood =
+                model.offer(COLLECTOR, 250, 10, () -> eventsWith(0, EVENTS)).run(10);
         assertThat(flood.handedBack()).isZero();
         assertThat(flood.savedRequests()).isGreaterThan(500 * 95 / 100);
     }

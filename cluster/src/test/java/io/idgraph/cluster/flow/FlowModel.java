@@ -1,14 +1,14 @@
 package io.idgraph.cluster.flow;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 import io.idgraph.rpc.Failure;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -109,13 +109,14 @@ final class FlowModel {
                 due.forEach(Runnable::run);
             }
             work();
-counts.mostHeld = Math.max(counts.mostHeld, door.heldBytes());
+            counts.mostHeld = Math.max(counts.mostHeld, door.heldBytes());
         }
         return counts;
     }
 
     void after(long millis, Runnable task) {
-        timers.computeIfAbsent(now + Math.max(1, millis), _ -> new ArrayList<>()).add(task);
+        timers.computeIfAbsent(now + Math.max(1, millis), _ -> new ArrayList<>())
+                .add(task);
     }
 
     private void work() {
@@ -147,8 +148,7 @@ counts.mostHeld = Math.max(counts.mostHeld, door.heldBytes());
                 .max(Comparator.comparing(tenant -> events[tenant]))
                 .orElseThrow();
         boolean isLargestAdmitted = ticket.admitsLargestPart("t" + largest, events[largest]);
-        long patience =
-                sender.tenant() == null ? ShardCredit.SHARED_PATIENCE_MILLIS : ShardCredit.OWN_PATIENCE_MILLIS;
+        long patience = sender.tenant() == null ? ShardCredit.SHARED_PATIENCE_MILLIS : ShardCredit.OWN_PATIENCE_MILLIS;
         for (int tenant = 0; tenant < TENANTS; tenant++) {
             Runnable atEnd = tenant == largest ? ticket::largestPartEnded : () -> {};
             if (events[tenant] == 0) {
@@ -171,16 +171,16 @@ counts.mostHeld = Math.max(counts.mostHeld, door.heldBytes());
         loan.add(tenant, packed);
         long sentAt = now;
         jobs.add(new Job(events, () -> {
-        long millis = now - sentAt + delayMillis[shard];
-        counts.longestInCluster = Math.max(counts.longestInCluster, millis);
-        boolean isSaved = millis < TIME_LIMIT_MILLIS;
-        after(sentAt + Math.min(millis, TIME_LIMIT_MILLIS) - now, () -> {
-counts.saved[tenant] += isSaved ? events : 0;
-            credit.granted(shard, grants[shard]);
-            loan.end(tenant, packed, isSaved);
-            atEnd.run();
-            ticket.ended(events, isSaved ? null : Failure.UNAVAILABLE, isSaved ? loan.withheldMillis() : 0);
-});
-}));
+            long millis = now - sentAt + delayMillis[shard];
+            counts.longestInCluster = Math.max(counts.longestInCluster, millis);
+            boolean isSaved = millis < TIME_LIMIT_MILLIS;
+            after(sentAt + Math.min(millis, TIME_LIMIT_MILLIS) - now, () -> {
+                counts.saved[tenant] += isSaved ? events : 0;
+                credit.granted(shard, grants[shard]);
+                loan.end(tenant, packed, isSaved);
+                atEnd.run();
+                ticket.ended(events, isSaved ? null : Failure.UNAVAILABLE, isSaved ? loan.withheldMillis() : 0);
+            });
+        }));
     }
 }

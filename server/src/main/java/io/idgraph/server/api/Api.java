@@ -1,11 +1,9 @@
 package io.idgraph.server.api;
-import io.idgraph.server.http.HttpLimits;
-import java.util.concurrent.TimeUnit;
-import io.idgraph.cluster.flow.Door;
 
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Metering;
+import io.idgraph.cluster.flow.Door;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.NodeHealth;
@@ -15,6 +13,7 @@ import io.idgraph.server.http.Application;
 import io.idgraph.server.http.Application.Admission;
 import io.idgraph.server.http.Application.Work;
 import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.MalformedJsonException;
@@ -23,6 +22,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ public final class Api implements Application {
     private final Authenticator authenticator;
     private final MeantTenant meant;
     private final WriteAdmission writes;
-private final Metrics metrics;
+    private final Metrics metrics;
     private final NodeHealth health;
     private final ReadShares readShares = new ReadShares();
     private final ThreadLocal<LocalLookup.Workbench> workbenches;
@@ -66,7 +66,7 @@ private final Metrics metrics;
                 new MonotonicReads.Room(),
                 new QuotaGate(backend.metering()));
         meant = tenants.meant();
-writes = new WriteAdmission(door, authenticator);
+        writes = new WriteAdmission(door, authenticator);
         var intake = new EventIntake(
                 backend.service(),
                 metrics,
@@ -239,8 +239,10 @@ writes = new WriteAdmission(door, authenticator);
                 call.rank(),
                 hasKey ? route.kind().work : Work.OTHER,
                 maxBodyBytes,
-() -> route.kind() == Route.Kind.EVENTS ? writes.beforeBody(call) : CompletableFuture.completedFuture(true),
-() -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, () -> serve(route, call))));
+                () -> route.kind() == Route.Kind.EVENTS
+                        ? writes.beforeBody(call)
+                        : CompletableFuture.completedFuture(true),
+                () -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, () -> serve(route, call))));
     }
 
     /** What a read has found after a wait may date from after its key's revocation. */

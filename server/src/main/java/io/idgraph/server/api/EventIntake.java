@@ -29,7 +29,8 @@ final class EventIntake {
     private final IntSupplier level;
     private final LongParses longParses = new LongParses();
 
-    EventIntake(IdentityService service, Metrics metrics, NodeHealth health, WriteAdmission admission, IntSupplier level) {
+    EventIntake(
+            IdentityService service, Metrics metrics, NodeHealth health, WriteAdmission admission, IntSupplier level) {
         this.level = level;
         this.admission = admission;
         this.health = health;

@@ -1,5 +1,4 @@
 package io.idgraph.server.api;
-import io.idgraph.cluster.flow.Door;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -7,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.Upgrades;
+import io.idgraph.cluster.flow.Door;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -65,7 +65,7 @@ final class IntakeCalls {
     List<Route> routes() {
         List<Route> routes = new ArrayList<>();
         routes.add(Route.post(Route.TENANT + "/events", Access.WRITE, this::events));
-        
+
         for (String path : SEGMENT_BATCH_PATHS) {
             routes.add(sdkRoute(path, EventParser::segmentBatch));
         }
@@ -85,7 +85,6 @@ final class IntakeCalls {
                 .withGate(call -> {
                     noteLossOf(call);
                     call.request().answerStallAsOverload();
-                    
                 });
     }
 
@@ -242,7 +241,8 @@ final class IntakeCalls {
         ticket.sending(submission.batch().count());
         IdentityService limited = tenants.serviceFor(call);
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
-        CompletableFuture<Outcomes> write = tenants.quotas().write(
+        CompletableFuture<Outcomes> write = tenants.quotas()
+                .write(
                         call,
                         tenant.entry(),
                         submission.batch(),

@@ -1,6 +1,6 @@
 package io.idgraph.server.api;
-import io.idgraph.cluster.flow.Door;
 
+import io.idgraph.cluster.flow.Door;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
@@ -29,8 +29,7 @@ final class MultiTenantEventCalls {
     List<Route> routes() {
         return List.of(Route.post("/v1/events", Access.WRITE, this::events)
                 .asQuick()
-                .withBodyUpTo(EventIntake.BODY_BYTES_MAX)
-                );
+                .withBodyUpTo(EventIntake.BODY_BYTES_MAX));
     }
 
     private CompletableFuture<Response> events(Call call) {
@@ -45,10 +44,15 @@ final class MultiTenantEventCalls {
                 .from(receipt.originOf(call))
                 .atLevel(intake.level())
                 .notingLeads(Enrichment.isAsked(call));
-        return intake.parse(call, body.length(), () -> parser.mixedEvents(addresseesOf(call), source.equals("segment"), EventIntake.hasWriteKey(call)))
+        return intake.parse(
+                        call,
+                        body.length(),
+                        () -> parser.mixedEvents(
+                                addresseesOf(call), source.equals("segment"), EventIntake.hasWriteKey(call)))
                 .thenCompose(mixed -> {
                     body.replaceWith(mixed.bytes());
-                    return new MultiTenantRequest(tenants, intake, call, source, receipt).save(mixed, ticket, call.timeoutMillis());
+                    return new MultiTenantRequest(tenants, intake, call, source, receipt)
+                            .save(mixed, ticket, call.timeoutMillis());
                 });
     }
 

@@ -1,28 +1,28 @@
 package io.idgraph.server.api;
-import java.util.Objects;
-import java.util.Map;
-import io.idgraph.server.intake.SortedParts;
-import io.idgraph.rpc.ServiceException;
-import io.idgraph.cluster.flow.Door;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.cluster.flow.Door;
 import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MultiTenantSubmission;
 import io.idgraph.server.intake.Recipient;
 import io.idgraph.server.intake.RequestTooLargeException;
+import io.idgraph.server.intake.SortedParts;
 import io.idgraph.server.intake.Submission;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +38,7 @@ final class MultiTenantRequest {
 
     private static final long HANDED_BACK_MILLIS = 2_000;
 
-private final Tenants tenants;
+    private final Tenants tenants;
     private final EventIntake intake;
     private final Call call;
     private final String source;
@@ -90,7 +90,7 @@ private final Tenants tenants;
     private CompletableFuture<Response> save(
             MultiTenantSubmission mixed, SortedParts allowed, Door.Ticket ticket, long timeoutMillis) {
         ticket.sending(mixed.pileOfEvent().size());
-List<ShardWrite> screened = withinShare(allowed, ticket).writes();
+        List<ShardWrite> screened = withinShare(allowed, ticket).writes();
         List<ShardWrite> writes = new ArrayList<>(screened.size());
         for (ShardWrite write : screened) {
             if (write.done().isDone()) {
@@ -151,7 +151,8 @@ List<ShardWrite> screened = withinShare(allowed, ticket).writes();
                 && WriteAdmission.isLarge(call.request())
                 && mixed.unparsed().isEmpty()
                 && mixed.parts().areAllOverloaded();
-        long millis = Math.min(HANDED_BACK_MILLIS, timeoutMillis / 2) - call.request().ageMillis();
+        long millis =
+                Math.min(HANDED_BACK_MILLIS, timeoutMillis / 2) - call.request().ageMillis();
         return isAllHandedBack && millis > 0 ? call.request().sleep(millis) : completedFuture(true);
     }
 

@@ -1,11 +1,11 @@
 package io.idgraph.server.api;
-import io.idgraph.server.http.HttpLimits;
-import io.idgraph.cluster.flow.Door;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.cluster.flow.Door;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.HttpListener;
 import io.idgraph.server.intake.EventParser;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class Rehearsal {
         var keys = new AdminKeys(List.of(key));
         String tenant = UUID.randomUUID().toString();
         var metrics = new Metrics();
-Door door = Api.newDoor(HttpLimits.forMemory(0));
+        Door door = Api.newDoor(HttpLimits.forMemory(0));
         List<Api> apis = loops.stream()
                 .map(real -> new Api.Backend(
                         real.service(),

@@ -1,5 +1,4 @@
 package io.idgraph.server.api;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -11,6 +10,7 @@ import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,11 +65,11 @@ record WriteAdmission(Door door, Authenticator authenticator) {
         long bytes = (long) call.request().body().length() + BYTES_PER_REQUEST;
         Reservation reserved = call.request().ofConnection(RESERVED).getAndSet(null);
         boolean hasWaited = reserved != null && reserved.request.equals(call.request());
-if (hasWaited && reserved.redeem()) {
+        if (hasWaited && reserved.redeem()) {
             reserved.ticket.resize(bytes);
             return run(reserved.ticket, write);
         }
-        
+
         Door.Sender sender = senderOf(call);
         Door.Ticket ticket = door.tryEnter(sender, bytes);
         if (ticket != null) {

@@ -1,7 +1,7 @@
 package io.idgraph.server.http;
-import java.util.function.Supplier;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,13 @@ public interface Application {
      * @param work says whether the node's loop may serve the request, if its body is small
      * @param beforeBody the socket is not read until its result is done
      */
-    record Admission(String account, Rank rank, Work work, int maxBodyBytes, Supplier<CompletableFuture<?>> beforeBody, Endpoint endpoint) {
+    record Admission(
+            String account,
+            Rank rank,
+            Work work,
+            int maxBodyBytes,
+            Supplier<CompletableFuture<?>> beforeBody,
+            Endpoint endpoint) {
         public Admission(String account, Rank rank, Work work, int maxBodyBytes, Endpoint endpoint) {
             this(account, rank, work, maxBodyBytes, () -> CompletableFuture.completedFuture(true), endpoint);
         }

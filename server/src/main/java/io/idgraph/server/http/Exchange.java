@@ -26,7 +26,7 @@ final class Exchange {
     private final MemoryBudget budget;
     private final Channel channel;
     private boolean awaitsLeave;
-private volatile boolean waitsForClient;
+    private volatile boolean waitsForClient;
     private volatile boolean isDisplaced;
     private @Nullable Admission admission;
     private MemoryBudget.@Nullable Lease lease;
@@ -53,7 +53,7 @@ private volatile boolean waitsForClient;
      */
     void open(Admission admitted, Connections.Seat seat, Runnable giveWay) {
         admission = admitted;
-awaitsLeave = true;
+        awaitsLeave = true;
         endUnadmitted();
         if (admitted.account().equals(Application.KEYLESS)) {
             String address = channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "";

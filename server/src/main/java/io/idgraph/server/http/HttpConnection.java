@@ -120,8 +120,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         return worker.bridge(toLoop);
     }
 
-    
-
     ConnectionLoop loop() {
         return loop;
     }

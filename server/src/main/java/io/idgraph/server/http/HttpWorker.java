@@ -106,7 +106,7 @@ final class HttpWorker {
     }
 
     long refusalDelayNanos(Request request) {
-        return refusals.delayNanos(request.declaredLength(),  System.nanoTime());
+        return refusals.delayNanos(request.declaredLength(), System.nanoTime());
     }
 
     /** Answers that are sent in a row wake a client once, and their requests are served from warm caches. */

@@ -1,6 +1,5 @@
 package io.idgraph.server.http;
 
-
 /**
  * How long one thread holds back each 413 or 429. A few go at once, but clients that ignore {@code Retry-After} must not
  * fill the thread with their refusals, or with the bodies that it has to pass over.
@@ -21,7 +20,7 @@ public final class RefusalPace {
         dueAt = nowNanos;
     }
 
-    public long delayNanos(long bodyBytes,  long nowNanos) {
+    public long delayNanos(long bodyBytes, long nowNanos) {
         long delay = Math.clamp(dueAt - nowNanos, -CREDIT_NANOS, DELAY_NANOS_MAX);
         dueAt = nowNanos + delay + NANOS_PER_REFUSAL + NANOS_PER_BYTE * Math.min(bodyBytes, BYTES_MAX);
         return delay;

@@ -24,7 +24,7 @@ public final class Request {
     private long waitingSinceNanos;
     private int loop;
     private long unseenMillis;
-    
+
     private @Nullable Parameters parameters;
     private @Nullable RequestBody body;
     private @Nullable IntConsumer answerListener;

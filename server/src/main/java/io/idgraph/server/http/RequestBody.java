@@ -17,7 +17,7 @@ public final class RequestBody {
 
     private static final long USUAL_GZIP_RATIO = 4;
 
-private final int limit;
+    private final int limit;
     private final boolean gzipped;
     private final MemoryBudget.Lease lease;
     private int expectedLength;
@@ -31,7 +31,7 @@ private final int limit;
         long declared = request.declaredLength();
         checkSize(declared);
         expectedLength = declared > 0 ? (int) declared : limit;
-        }
+    }
 
     /** A sender that has shown a key gets the memory for its whole body at once. Throws a 429 if there is none. */
     void allocate(long trustedLength) {

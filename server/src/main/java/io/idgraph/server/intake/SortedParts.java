@@ -1,19 +1,19 @@
 package io.idgraph.server.intake;
-import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.ServiceException;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.Map;
 
 import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,10 @@
 package io.idgraph.server.api;
-import io.idgraph.rpc.Failure;
-import java.util.Comparator;
-import io.idgraph.cluster.flow.Door;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.cluster.flow.Door;
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
@@ -18,6 +16,7 @@ import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.HttpLimits;
@@ -26,6 +25,7 @@ import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -111,9 +111,10 @@ final class MeteredCluster {
             long deadline = world.millis() + Call.TIMEOUT_MILLIS_MAX;
             machine.spendNanos(NANOS_PER_RECEIVED_BYTE * bytes);
             return door.enter(new Door.Sender("collector", null), bytes, Call.TIMEOUT_MILLIS_MAX / 2)
-                    .exceptionallyCompose(full -> Futures.sleep(loop, Math.max(0, refusals.delayNanos(bytes, world.nanos()) / 1_000_000))
+                    .exceptionallyCompose(full -> Futures.sleep(
+                                    loop, Math.max(0, refusals.delayNanos(bytes, world.nanos()) / 1_000_000))
                             .thenCompose(_ -> CompletableFuture.failedFuture(full)))
-.thenComposeAsync(
+                    .thenComposeAsync(
                             ticket -> {
                                 machine.spendNanos(NANOS_PER_PARSED_BYTE * bytes);
                                 return save(parts, ticket, () -> deadline - world.millis());
@@ -126,12 +127,17 @@ final class MeteredCluster {
                     parts.stream().mapToInt(part -> part.events().count()).sum());
             List<Part> unsaved = new ArrayList<>();
             List<CompletableFuture<?>> writes = new ArrayList<>();
-            Part largest = parts.stream().max(Comparator.comparing(part -> part.events().count())).orElseThrow();
-            if (!ticket.admitsLargestPart(largest.tenant().name(), largest.events().count())) {
+            Part largest = parts.stream()
+                    .max(Comparator.comparing(part -> part.events().count()))
+                    .orElseThrow();
+            if (!ticket.admitsLargestPart(
+                    largest.tenant().name(), largest.events().count())) {
                 unsaved.add(largest);
                 ticket.ended(largest.events().count(), Failure.OVERLOADED, 0);
             }
-            parts.stream().filter(part -> !unsaved.contains(part)).collect(Collectors.groupingBy(part -> part.tenant().home()))
+            parts.stream()
+                    .filter(part -> !unsaved.contains(part))
+                    .collect(Collectors.groupingBy(part -> part.tenant().home()))
                     .forEach((shard, own) -> {
                         var write = new ShardWrite(shard, own.size(), bytesOf(own));
                         own.forEach(part -> write.add(part.tenant(), "", part.events()));
@@ -142,7 +148,8 @@ final class MeteredCluster {
                             }
                         });
                         node.service().within(limit).writeTogether(write, limit.millisLeft());
-                        writes.add(own.contains(largest) ? write.done().thenRun(ticket::largestPartEnded) : write.done());
+                        writes.add(
+                                own.contains(largest) ? write.done().thenRun(ticket::largestPartEnded) : write.done());
                     });
             return Futures.all(writes).thenApply(_ -> {
                 ticket.answered();

@@ -1,11 +1,11 @@
 package io.idgraph.server.api;
-import io.idgraph.server.http.HttpLimits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
+import io.idgraph.server.http.HttpLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -76,7 +76,8 @@ class OperatorCallsTest {
 
         Api api = new Api(
                 new Api.Backend(null, null, null, null, new Healthy(), new AdminKeys(List.of("key")), false),
-                new Metrics(), Api.newDoor(HttpLimits.forMemory(0)));
+                new Metrics(),
+                Api.newDoor(HttpLimits.forMemory(0)));
 
         assertThat(api.routes().stream().map(route -> route.method() + " " + route.path()))
                 .containsExactlyInAnyOrderElementsOf(described);

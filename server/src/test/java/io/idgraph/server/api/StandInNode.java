@@ -1,5 +1,4 @@
 package io.idgraph.server.api;
-import io.idgraph.cluster.flow.Door;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,6 +6,7 @@ import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Metering;
 import io.idgraph.cluster.api.Upgrades;
+import io.idgraph.cluster.flow.Door;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
@@ -67,7 +67,7 @@ final class StandInNode implements AutoCloseable {
     final SystemLoop loop = new SystemLoop(InternalErrors::report, () -> System.nanoTime() + suspendedNanos.get());
     final HttpListener listener;
     final Door door;
-final Api api;
+    final Api api;
     private final InetSocketAddress address;
 
     interface Answer {
@@ -82,7 +82,7 @@ final Api api;
         returns.put("refreshTenants", completedFuture(null));
         listener = new HttpListener(List.of(loop), limits);
         door = Api.newDoor(limits);
-var backend = new Api.Backend(
+        var backend = new Api.Backend(
                 standIn(IdentityService.class),
                 standIn(Administration.class),
                 standIn(BackupService.class),
