@@ -16,7 +16,6 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes come, go and fail. */
 class MembershipTest {
@@ -66,7 +65,6 @@ class MembershipTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it is ready before its disk has saved the join", withExceptions = AssertionError.class)
     void alsoOnOneFromTheMomentWhenItWasFirstReady() {
         cluster.up(4);
         assertStaysOutOnABackupFromNow();
@@ -232,7 +230,7 @@ class MembershipTest {
                 shop.home(), bytes, List.of(new TenantLoad(shop.id(), bytes, 0, 0, List.of(shop.home())))));
         world.runFor(30_000);
         assertThat(cluster.control("n5").directory().cachedTenant(shop.id()).wantedShards())
-                .hasSize(4);
+                .hasSize(6);
 
         cluster.loads.add(new ShardLoad(newHome, 0, List.of(new TenantLoad(shop.id(), 0, 1, 0, List.of(shop.home())))));
         world.runFor(20_000);

@@ -46,6 +46,7 @@ public final class CatalogCopy {
     private long forkedVersion = -1;
     private long edits;
     private long savedEdits;
+    private long editOfJoin;
     private boolean saveFailed;
 
     public CatalogCopy(Platform platform) {
@@ -101,9 +102,14 @@ public final class CatalogCopy {
         if (awaitsLeader || (isNewcomer && !lacksSelf())) {
             isNewcomer &= lacksSelf();
             awaitsLeader = false;
-            edits++;
+            editOfJoin = ++edits;
             Futures.detach(save());
         }
+    }
+
+    /** Meanwhile a restart would take the disk for a new one, which may join even after a decommission. */
+    boolean isSavingJoin() {
+        return savedEdits < editOfJoin;
     }
 
     /** Whether no control leader of its present cluster has ever answered this disk. */

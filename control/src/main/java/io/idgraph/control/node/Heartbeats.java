@@ -101,6 +101,10 @@ public final class Heartbeats {
         return joined;
     }
 
+    boolean isSavingJoin() {
+        return copy.isSavingJoin();
+    }
+
     /** Whether it has joined, and reports itself as healthy. Any thread. */
     boolean isUp() {
         return up;

@@ -124,7 +124,7 @@ public final class Readiness implements NodeHealth {
             if (clock.sureMillis().isEmpty() && loop.millis() < catchUpEnd) {
                 return "this node is comparing its clock with the others'";
             }
-            if (!listens.getAsBoolean()) {
+            if (!listens.getAsBoolean() || (heartbeats.isSavingJoin() && loop.millis() < catchUpEnd)) {
                 return "this node is starting";
             }
             warm = true;
