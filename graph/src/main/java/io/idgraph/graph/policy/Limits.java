@@ -4,6 +4,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.VendorTypes;
+import io.idgraph.graph.profile.PackedEditor;
 import io.idgraph.graph.profile.Tally;
 import io.idgraph.graph.result.HoldReason;
 import java.util.Arrays;
@@ -141,6 +142,16 @@ public final class Limits {
     /** Why one more pair may not be linked inside a profile, or null. */
     public @Nullable HoldReason reasonWithin(Tally profile) {
         return tooManyPairs(profile.linkedPairs() + 1) ? HoldReason.EDGE_LIMIT : null;
+    }
+
+    /** Whether the profile is surely within all limits. It counts all of a tenant's own types as one. */
+    public boolean allow(PackedEditor profile) {
+        for (TypeLimit limit : typeLimits) {
+            if (profile.count(limit.kind) > limit.most) {
+                return false;
+            }
+        }
+        return profile.size() <= maxSize && !tooManyPairs(profile.linkedPairs());
     }
 
     /** Why not even an operator may join two profiles, or null. */

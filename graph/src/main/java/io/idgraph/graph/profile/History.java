@@ -55,6 +55,15 @@ public final class History {
         return (history & flag) != 0;
     }
 
+    /** Whether it has more than counts and a match. This and the next also take the union of several histories. */
+    public static boolean hasFlags(long history) {
+        return (history & ((BLANK - 1) | HELD) & ~(LOGINS | EMAILS | PHONES)) != 0;
+    }
+
+    public static boolean hasMetTwoOfAKind(long history) {
+        return (history & ((LOGINS & (LOGINS - 1)) | (EMAILS & (EMAILS - 1)) | (PHONES & (PHONES - 1)))) != 0;
+    }
+
     /** For a login, an email or a phone. It counts up to 31. */
     public static int everPaired(long history, Kind kind) {
         return (int) Long.compress(history, bitsOf(kind));

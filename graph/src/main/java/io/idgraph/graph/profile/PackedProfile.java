@@ -19,10 +19,10 @@ public final class PackedProfile {
 
     private static final int MEMBER_BITS = 6;
     private static final int MEMBER_MASK = MEMBERS_MAX - 1;
-    private static final int EDGES_MAX = 255;
-    private static final int CONTENT_BYTES_MAX = 12 * 1024;
+    static final int EDGES_MAX = 255;
+    static final int CONTENT_BYTES_MAX = 12 * 1024;
     private static final int EDGES_START = 2;
-    private static final int SEEN_BYTES = 6;
+    static final int SEEN_BYTES = 6;
     private static final int MARK_SHIFT = 2 * Byte.SIZE;
     private static final long PACKED_NO_MARK = Long.MIN_VALUE >> MARK_SHIFT;
 
@@ -257,23 +257,23 @@ public final class PackedProfile {
         }
     }
 
-    private static int edgeCount(int form) {
+    static int edgeCount(int form) {
         return form >>> Byte.SIZE;
     }
 
-    private static int edgeAt(int i) {
+    static int edgeAt(int i) {
         return EDGES_START + Long.BYTES * i;
     }
 
-    private static long edge(int low, int high, long mark, int flags) {
+    static long edge(int low, int high, long mark, int flags) {
         return mark << MARK_SHIFT | (long) high << Byte.SIZE | low | bitsOf(flags);
     }
 
-    private static int low(long edge) {
+    static int low(long edge) {
         return (int) edge & MEMBER_MASK;
     }
 
-    private static int high(long edge) {
+    static int high(long edge) {
         return (int) edge >> Byte.SIZE & MEMBER_MASK;
     }
 

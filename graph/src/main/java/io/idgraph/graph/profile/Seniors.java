@@ -31,6 +31,10 @@ public final class Seniors {
             };
         }
 
+        long rankOf(long age) {
+            return firstRank + age;
+        }
+
         /** Whether it has the better claim to own a profile, whatever their ages. */
         public boolean ownsBefore(Role other) {
             return firstRank < other.firstRank;
@@ -74,7 +78,7 @@ public final class Seniors {
 
     /** Of two members, the one with the lower rank has the better claim to own. No two ranks are equal. */
     public long rank(int member) {
-        return roleOf(member).firstRank + profile.age(member);
+        return roleOf(member).rankOf(profile.age(member));
     }
 
     /** {@link IdentifierList#ABSENT} if the profile has none. */

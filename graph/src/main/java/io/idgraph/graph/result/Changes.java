@@ -198,6 +198,12 @@ public final class Changes {
             out.varint(ProfileIds.NONE);
         }
 
+        /** The same for members that lie end to end. */
+        public void created(long position, long id, int count, ByteWriter members) {
+            begin(position).varint(0).varint(id).varint(count);
+            out.raw(members.array(), 0, members.size()).varint(ProfileIds.NONE);
+        }
+
         /** The identifiers that the surviving ID has gained lie end to end. */
         public void grownOrMerged(
                 long position,

@@ -21,6 +21,7 @@ final class Buffers {
     final Changes.Writer changes = new Changes.Writer();
     final Effects.Writer effects = new Effects.Writer();
     final Repeats repeats = new Repeats();
+    final PlainLinks plainLinks = new PlainLinks(changes, effects);
 
     /** For callers that bring none. */
     private @Nullable LookAhead lookAhead;

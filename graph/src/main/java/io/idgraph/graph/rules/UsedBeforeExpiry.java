@@ -24,9 +24,11 @@ record UsedBeforeExpiry(Home home) {
     }
 
     boolean includes(End end) {
-        return home.mayRemove()
-                && home.giants().contains(Table.OPS, end.key)
-                && home.giants().hasOp(hashOf(end));
+        return mayInclude(end.key) && home.giants().hasOp(hashOf(end));
+    }
+
+    boolean mayInclude(long key) {
+        return home.mayRemove() && home.giants().contains(Table.OPS, key);
     }
 
     private OpHash hashOf(End end) {

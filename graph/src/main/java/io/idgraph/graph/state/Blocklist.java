@@ -88,6 +88,11 @@ public final class Blocklist {
         return number != IdentifierList.ABSENT && blocked.get(number);
     }
 
+    /** Whether the identifier has ever been blocked, suspected or vouched for. */
+    public boolean lists(byte[] array, int offset, int length) {
+        return !isEmpty && identifiers.indexOf(array, offset, length) != IdentifierList.ABSENT;
+    }
+
     boolean hasSuspects() {
         return !suspected.isEmpty();
     }

@@ -70,8 +70,13 @@ public final class GiantLine {
         if (profile.size() > size() || isHeavy(profile, edition)) {
             return true;
         }
-        profilesSent++;
-        membersSent += profile.size();
+        noteSent(profile.size());
         return false;
+    }
+
+    /** For a profile of this size that is written to a slice. */
+    public void noteSent(int members) {
+        profilesSent++;
+        membersSent += members;
     }
 }

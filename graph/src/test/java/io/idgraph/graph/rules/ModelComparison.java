@@ -50,7 +50,7 @@ import java.util.stream.Stream;
 
 /**
  * Gives the same log to the rules and to the naive model, and fails at the first difference. A replica that gets each
- * batch in one piece, and is never restored from a checkpoint, must produce the same bytes.
+ * batch in one piece, takes no {@link PlainLinks} and is never restored from a checkpoint, must produce the same bytes.
  */
 final class ModelComparison {
     private static final long SEEN_TIMES_END = 1L << 47;
@@ -107,7 +107,9 @@ final class ModelComparison {
         if (hasTwins()) {
             seen.merge("TWINS", 1, Integer::sum);
         }
-        assertThat(changes.toBytes()).isEqualTo(unbroken.apply(batch).changes());
+        assertThat(changes.toBytes())
+                .isEqualTo(Rules.decideWithoutPlainLinks(unbroken.home, unbroken.slice, batch)
+                        .changes());
     }
 
     void applyRepairsOfModel() {

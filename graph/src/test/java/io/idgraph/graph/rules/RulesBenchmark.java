@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
@@ -161,7 +162,9 @@ final class RulesBenchmark {
         Random random = new Random(atOnce);
         List<List<Identifier>> lookups = random.ints(LOOKUPS, 0, known.size())
                 .mapToObj(known::get)
-                .map(batch -> batch.cursor(1 + random.nextInt(batch.count())).identifier(0))
+                .map(batch -> batch.cursor(random.nextInt(batch.count())))
+                .filter(EventCursor::next)
+                .map(event -> event.identifier(0))
                 .gather(Gatherers.windowFixed(atOnce))
                 .toList();
         long nanos = cpuNanos(() -> lookups.forEach(asked -> tenant.read(reads -> reads.resolve(asked, false))));
@@ -197,7 +200,7 @@ final class RulesBenchmark {
         try {
             JsonNode event = JSON.readTree(line);
             List<Identifier> identifiers = new ArrayList<>();
-            event.path("identifiers").forEach(text -> identifiers.add(Identifier.of(text.asText())));
+            event.path("identifiers").forEach(text -> identifiers.add(LocalTenant.identifier(text.asText())));
             Op op = Op.valueOf(event.path("op").asText("link").toUpperCase(Locale.ROOT));
             return new Event(op, event.path("id").asText(null), event.path("ts").asLong(), identifiers);
         } catch (IOException e) {
