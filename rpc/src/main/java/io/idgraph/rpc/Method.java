@@ -94,7 +94,8 @@ public enum Method {
     /** Since level 3. */
     REPORT_LOOKUP_RANGES,
     CONFIRM_SNAPSHOT,
-    CLAIM_VIEWS;
+    CLAIM_VIEWS,
+    DELIVER_EARLY_WRITE_SET;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

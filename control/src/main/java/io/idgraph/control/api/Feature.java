@@ -38,7 +38,10 @@ public enum Feature {
     TYPED_LOOKUPS(Levels.THIRD),
 
     /** A node proves its default lookups by asking other nodes for their terms, and homes' leaders for many views at once. */
-    TERM_SURVEYS(Levels.THIRD);
+    TERM_SURVEYS(Levels.THIRD),
+
+    /** A slice's leader holds a write set that comes early, so the deliveries of a tenant's epochs can overlap. */
+    OVERLAPPING_DELIVERIES(Levels.THIRD);
 
     private final int since;
 
