@@ -8,6 +8,7 @@ import io.idgraph.wire.ByteWriter;
 public final class IdentifierSet {
     private final ByteWriter packed = new ByteWriter(256);
     private final int[] offsets = new int[Event.IDENTIFIERS_MAX];
+    private final int[] lengths = new int[Event.IDENTIFIERS_MAX];
     private int size;
     private boolean overflowed;
 
@@ -19,6 +20,7 @@ public final class IdentifierSet {
         }
         if (other >= 0) {
             System.arraycopy(offsets, other + 1, offsets, other, --size - other);
+            System.arraycopy(lengths, other + 1, lengths, other, size - other);
         }
         int place = size;
         while (place > 0) {
@@ -37,9 +39,11 @@ public final class IdentifierSet {
         }
         for (int i = size++; i > place; i--) {
             offsets[i] = offsets[i - 1];
+            lengths[i] = lengths[i - 1];
         }
         offsets[place] = packed.size();
-        packed.raw(bytes, offset, PackedIdentifier.length(bytes, offset));
+        lengths[place] = PackedIdentifier.length(bytes, offset);
+        packed.raw(bytes, offset, lengths[place]);
     }
 
     public boolean contains(byte[] bytes, int offset) {
@@ -77,7 +81,7 @@ public final class IdentifierSet {
 
     void writeTo(ByteWriter out) {
         for (int i = 0; i < size; i++) {
-            out.raw(packed.array(), offsets[i], PackedIdentifier.length(packed.array(), offsets[i]));
+            out.raw(packed.array(), offsets[i], lengths[i]);
         }
     }
 }

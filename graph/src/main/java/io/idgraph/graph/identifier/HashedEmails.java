@@ -2,6 +2,7 @@ package io.idgraph.graph.identifier;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.idgraph.wire.ByteWriter;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -93,11 +94,12 @@ public final class HashedEmails {
                 .packed();
     }
 
-    /** Remembers the last few thousand addresses, since one event needs a hash several times, and a visit many. */
+    /** Remembers the last few addresses, since one event needs a hash several times. A miss in the cache costs as much as a digest. */
     private static final class Hasher {
-        private static final int SLOT_BITS = 13;
+        private static final int SLOT_BITS = 8;
 
         private final MessageDigest sha256;
+        private final byte[] text = new byte[PackedText.BYTES_MAX];
         private final byte[][] addresses = new byte[1 << SLOT_BITS][];
         private final byte[][] hashes = new byte[1 << SLOT_BITS][];
         long digests;
@@ -116,12 +118,21 @@ public final class HashedEmails {
             byte[] known = addresses[slot];
             if (known == null || !PackedIdentifier.isAt(known, 0, bytes, offset, length)) {
                 digests++;
-                byte[] digest = sha256.digest(PackedIdentifier.valueBytes(bytes, offset));
-                hashes[slot] = ZERO_HASH.clone();
-                System.arraycopy(digest, 0, hashes[slot], DIGEST_AT, DIGEST_BYTES);
+                hashes[slot] = digestOf(bytes, offset);
                 addresses[slot] = Arrays.copyOfRange(bytes, offset, offset + length);
             }
             return hashes[slot];
+        }
+
+        private byte[] digestOf(byte[] bytes, int offset) {
+            byte[] hash = ZERO_HASH.clone();
+            sha256.update(text, 0, PackedIdentifier.unpackValue(bytes, offset, text));
+            try {
+                sha256.digest(hash, DIGEST_AT, DIGEST_BYTES);
+            } catch (DigestException e) {
+                throw new IllegalStateException("a SHA-256 has 32 bytes", e);
+            }
+            return hash;
         }
     }
 }

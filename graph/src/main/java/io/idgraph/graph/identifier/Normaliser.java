@@ -25,7 +25,7 @@ public final class Normaliser {
     /** A request with so many digests is likely to have hundreds. */
     private static final int MANY_DIGESTS = 32;
 
-    private static final int UUID_LENGTH = 36;
+    private static final int UUID_LENGTH = PackedText.UUID_LENGTH;
     /** NFC makes no text less than a third of its size, so anything longer is refused without being decoded. */
     private static final int LONGEST_INPUT = 8 * PackedText.BYTES_MAX;
 
@@ -101,14 +101,10 @@ public final class Normaliser {
 
     /** Normalises UTF-8 {@code type:value}. Null means that the identifier is now in {@link #packed}. */
     public @Nullable Flaw normalise(byte[] text, int start, int end) {
-        if (end - start >= Long.BYTES) {
-            // The usual spelling of a built-in type is told from one word, with no loop to mispredict.
-            long word = LittleEndian.getLong(text, start);
-            Prefix prefix = PREFIXES[text[start] & 0xFF];
-            if (prefix != null && (word & prefix.mask()) == prefix.word()) {
-                kind = prefix.kind();
-                return normaliseValue(text, start + prefix.length(), end);
-            }
+        Prefix prefix = end - start >= Long.BYTES ? prefixAt(text, start) : null;
+        if (prefix != null) {
+            kind = prefix.kind();
+            return normaliseValue(text, start + prefix.length(), end);
         }
         int colon = start;
         while (colon < end && text[colon] != ':') {
@@ -117,7 +113,48 @@ public final class Normaliser {
         return colon == end ? Flaw.INVALID_TYPE : normalise(text, start, colon, text, colon + 1, end);
     }
 
-    /** The same for a type and a value that lie apart. */
+    /**
+     * Packs a login, device or cookie that starts here, if its value is a UUID or a digest in lower case that any link may
+     * use. Packing proves that, and finds where it ends, so the text is read only once. Returns that place, or -1. It is
+     * for the caller to see that no more of the value follows. It never returns {@code limit}.
+     */
+    public int packUsual(byte[] text, int start, int limit) {
+        if (limit - start <= Long.BYTES + PackedText.DIGEST_LENGTH_MAX) {
+            return -1;
+        }
+        Prefix prefix = prefixAt(text, start);
+        if (prefix == null || prefix.kind().isContact()) {
+            return -1;
+        }
+        int from = start + prefix.length();
+        long first = LittleEndian.getLong(text, from);
+        packed.resize(0);
+        int length = PackedText.writeIfUuid(text, from, packed) ? UUID_LENGTH : packUsualDigest(text, from);
+        PackedIdentifier.addKind(prefix.kind(), packed());
+        return length == 0 || isOneCharacter(first) ? -1 : from + length;
+    }
+
+    /** Returns its length, or 0. */
+    private int packUsualDigest(byte[] text, int start) {
+        int length = PackedText.writeHexWords(text, start, packed);
+        if (length != 32 && length != 40 && length != 64) {
+            return 0;
+        }
+        countDigest();
+        return FillerDigests.contains(packed(), packed.size() - length / 2) ? 0 : length;
+    }
+
+    /** The usual spelling of a built-in type is told from one word, with no loop to mispredict. */
+    private static @Nullable Prefix prefixAt(byte[] text, int start) {
+        Prefix prefix = PREFIXES[text[start] & 0xFF];
+        return prefix != null && (LittleEndian.getLong(text, start) & prefix.mask()) == prefix.word() ? prefix : null;
+    }
+
+    private static boolean isOneCharacter(long word) {
+        return word == Long.rotateLeft(word, Byte.SIZE);
+    }
+
+    /** The same as {@link #normalise(byte[], int, int)} for a type and a value that lie apart. */
     public @Nullable Flaw normalise(byte[] typeText, int typeStart, int typeEnd, byte[] text, int start, int end) {
         return readType(typeText, typeStart, typeEnd) ? normaliseValue(text, start, end) : Flaw.INVALID_TYPE;
     }
@@ -133,8 +170,7 @@ public final class Normaliser {
             return false;
         }
         pack(text, start, UUID_LENGTH);
-        long first = LittleEndian.getLong(text, start);
-        return PackedIdentifier.isUuid(packed(), 0) && first != Long.rotateLeft(first, Byte.SIZE);
+        return PackedIdentifier.isUuid(packed(), 0) && !isOneCharacter(LittleEndian.getLong(text, start));
     }
 
     private @Nullable Flaw normaliseText(byte[] text, int start, int end) {
@@ -166,7 +202,9 @@ public final class Normaliser {
             return null;
         }
         if (kind != Kind.PHONE) {
-            countDigest();
+            if (valueEnd - valueStart >= SHORTEST_DIGEST_LENGTH && PackedIdentifier.hexDigitsAt(packed()) > 0) {
+                countDigest();
+            }
             return LinkScreen.flawOf(kind, packed(), value, valueStart, valueEnd);
         }
         if (Phones.isE164(value, valueStart, valueEnd)) {
@@ -189,10 +227,7 @@ public final class Normaliser {
     }
 
     private void countDigest() {
-        if (valueEnd - valueStart >= SHORTEST_DIGEST_LENGTH
-                && digests < MANY_DIGESTS
-                && PackedIdentifier.hexDigitsAt(packed()) > 0
-                && ++digests == MANY_DIGESTS) {
+        if (++digests == MANY_DIGESTS) {
             prefetched = FillerDigests.prefetch();
         }
     }

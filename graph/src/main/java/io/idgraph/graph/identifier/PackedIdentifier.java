@@ -45,6 +45,11 @@ public final class PackedIdentifier {
         out.array()[header] = (byte) (kind.ordinal() << KIND_SHIFT | encoding);
     }
 
+    /** Makes an identifier of a built-in kind out of an encoding's code and its packed text. */
+    static void addKind(Kind kind, byte[] bytes) {
+        bytes[0] |= (byte) (kind.ordinal() << KIND_SHIFT);
+    }
+
     /** True if the value's encoding has no room for capitals. */
     static boolean isKnownLowerCase(byte[] bytes, int offset) {
         return encoding(bytes, offset) != PackedText.PLAIN;
@@ -137,9 +142,14 @@ public final class PackedIdentifier {
         return PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset));
     }
 
-    /** Puts the value, with its ASCII letters in lower case, in an array of {@link PackedText#BYTES_MAX}. Returns its length. */
+    /** Puts the value in an array of {@link PackedText#BYTES_MAX}, and returns its length. */
+    static int unpackValue(byte[] bytes, int offset, byte[] text) {
+        return PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset), text);
+    }
+
+    /** The same with its ASCII letters in lower case. */
     public static int valueInLowerCase(byte[] bytes, int offset, byte[] text) {
-        int length = PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset), text);
+        int length = unpackValue(bytes, offset, text);
         for (int i = isKnownLowerCase(bytes, offset) ? length : 0; i < length; i++) {
             text[i] |= (byte) (text[i] >= 'A' && text[i] <= 'Z' ? 'a' - 'A' : 0);
         }
@@ -196,7 +206,7 @@ public final class PackedIdentifier {
 
     private static int compareTypes(byte[] a, int offsetA, byte[] b, int offsetB) {
         Kind kind = kind(a, offsetA);
-        int byKind = kind.compareTo(kind(b, offsetB));
+        int byKind = kind.ordinal() - kind(b, offsetB).ordinal();
         if (byKind != 0 || kind != Kind.OTHER) {
             return byKind;
         }

@@ -29,7 +29,8 @@ public final class PackedText {
     /** The 40 characters of most emails and user names, three to two bytes. */
     private static final int BASE_40 = 4;
 
-    private static final int UUID_LENGTH = 36;
+    public static final int UUID_LENGTH = 36;
+    static final int DIGEST_LENGTH_MAX = 64;
     private static final int UUID_BYTES = 16;
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
     private static final byte[] BASE_40_DIGITS = "-.0123456789@_abcdefghijklmnopqrstuvwxyz".getBytes(US_ASCII);
@@ -61,6 +62,35 @@ public final class PackedText {
         }
         out.raw(text, start, length);
         return PLAIN;
+    }
+
+    /** Appends the encoding's code and the packed form, if a lower-case UUID starts here. The array must be long enough. */
+    public static boolean writeIfUuid(byte[] text, int start, ByteWriter out) {
+        out.u8(UUID).reserve(UUID_BYTES);
+        boolean isUuid = writeUuid(text, start, out);
+        out.resize(out.size() - (isUuid ? 0 : 1));
+        return isUuid;
+    }
+
+    /**
+     * The same for as many whole words of lower-case hex digits as start here, up to {@link #DIGEST_LENGTH_MAX} digits.
+     * Returns their number.
+     */
+    static int writeHexWords(byte[] text, int start, ByteWriter out) {
+        out.reserve(2 + DIGEST_LENGTH_MAX / 2);
+        byte[] packed = out.array();
+        int payload = out.size() + 2;
+        int length = 0;
+        for (long four;
+                length < DIGEST_LENGTH_MAX
+                        && (four = HexWords.pack(LittleEndian.getLong(text, start + length))) >= 0; ) {
+            LittleEndian.putInt(packed, payload + length / 2, (int) four);
+            length += Long.BYTES;
+        }
+        packed[payload - 2] = HEX;
+        packed[payload - 1] = (byte) length;
+        out.resize(payload + length / 2);
+        return length;
     }
 
     /** Where the digits of a UUID or of hex text begin, two to a byte. 0 for any other text. */

@@ -2,8 +2,11 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pulls JSON out of a byte array without decoding or copying it. Intake uses this instead of Jackson because text that
@@ -21,6 +24,7 @@ final class JsonScanner {
 
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000};
 
     private final byte[] bytes;
     private int position;
@@ -109,6 +113,20 @@ final class JsonScanner {
         return false;
     }
 
+    /** Gives the object's first field, or null. Only for one that is not known is the name the text. */
+    <F extends Enum<F>> @Nullable F enterObject(KnownNames<F> names) {
+        expect('{');
+        return accept('}') ? null : readName(names);
+    }
+
+    <F extends Enum<F>> @Nullable F nextField(KnownNames<F> names) {
+        if (accept(',')) {
+            return readName(names);
+        }
+        expect('}');
+        return null;
+    }
+
     /** True if an element comes next. */
     boolean enterArray() {
         expect('[');
@@ -136,6 +154,31 @@ final class JsonScanner {
         }
     }
 
+    /** Makes the next string the text, if it is {@linkplain Normaliser#packUsual usual}. Else it consumes nothing. */
+    boolean readUsualIdentifier(Normaliser normaliser) {
+        return peek() == '"' && endsAt(normaliser.packUsual(bytes, position + 1, end));
+    }
+
+    /** The same for a lower-case UUID, which it {@linkplain PackedText#writeIfUuid packs}. */
+    boolean readUuid(ByteWriter packed) {
+        boolean isString = peek() == '"';
+        int stop = position + 1 + PackedText.UUID_LENGTH;
+        return isString
+                && stop < end
+                && bytes[stop] == '"'
+                && PackedText.writeIfUuid(bytes, position + 1, packed)
+                && endsAt(stop);
+    }
+
+    private boolean endsAt(int stop) {
+        if (stop < 0 || bytes[stop] != '"') {
+            return false;
+        }
+        setText(bytes, position + 1, stop);
+        position = stop + 1;
+        return true;
+    }
+
     /** Makes the next number's spelling the text, and returns whether it is a plain integer. */
     boolean readNumber() {
         peek();
@@ -156,6 +199,41 @@ final class JsonScanner {
         }
         setText(bytes, start, position);
         return position == integerEnd;
+    }
+
+    /**
+     * Reads an integer of 8 to 15 digits, as a time in milliseconds is, from two words. For any other value it consumes
+     * nothing and returns -1.
+     */
+    long readLongInteger() {
+        if (peek() == '0' || end - position < 2 * Long.BYTES) {
+            return -1;
+        }
+        long first = LittleEndian.getLong(bytes, position) ^ ONES * '0';
+        long second = LittleEndian.getLong(bytes, position + Long.BYTES) ^ ONES * '0';
+        int more = leadingDigits(second);
+        if (leadingDigits(first) < Long.BYTES || more == Long.BYTES) {
+            return -1;
+        }
+        int stop = position + Long.BYTES + more;
+        if (bytes[stop] == '.' || (bytes[stop] | 0x20) == 'e') {
+            return -1;
+        }
+        setText(bytes, position, stop);
+        position = stop;
+        return valueOf(first) * POWERS_OF_TEN[more]
+                + valueOf(second << Byte.SIZE << (Byte.SIZE * (Long.BYTES - 1 - more)));
+    }
+
+    /** This and the next take a word in which each digit has become its value. */
+    private static int leadingDigits(long values) {
+        return Long.numberOfTrailingZeros(((values + ONES * (0x80 - 10)) | values) & HIGH_BITS) >>> 3;
+    }
+
+    private static long valueOf(long values) {
+        long pairs = (values * 10 + (values >>> 8)) & 0x00FF00FF00FF00FFL;
+        long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+        return (fours * 10_000 + (fours >>> 32)) & 0xFFFFFFFFL;
     }
 
     /** Passes over the next value, and makes its JSON the text. */
@@ -273,6 +351,17 @@ final class JsonScanner {
         readString();
         expect(':');
         return true;
+    }
+
+    private <F extends Enum<F>> F readName(KnownNames<F> names) {
+        peek();
+        KnownNames.Known<F> usual = end - position < KnownNames.BYTES_READ ? null : names.at(bytes, position);
+        if (usual != null) {
+            position += usual.length();
+            return usual.field();
+        }
+        readName();
+        return names.named(this);
     }
 
     /** Finds the next quote, backslash or control character, eight bytes at a time. */

@@ -9,15 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /** idgraph's own events. */
 final class NativeFormat implements EventFormat {
-    private static final byte[] OP = "op".getBytes(US_ASCII);
-    private static final byte[] ID = "id".getBytes(US_ASCII);
-    private static final byte[] TS = "ts".getBytes(US_ASCII);
-    private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
-    private static final byte[] CONFIRMED = "confirmed".getBytes(US_ASCII);
-    private static final byte[] UNSURE = "unsure".getBytes(US_ASCII);
-    private static final byte[] IGNORED_TS = "ignored_ts".getBytes(US_ASCII);
+    private enum Field {
+        IDENTIFIERS,
+        TENANT,
+        TS,
+        ID,
+        OP,
+        CONFIRMED,
+        UNSURE,
+        IGNORED_TS,
+        OTHER
+    }
+
+    private static final KnownNames<Field> FIELDS = new KnownNames<>(Field.values());
     private static final byte[] TRUE = "true".getBytes(US_ASCII);
-    private static final byte[] TENANT = "tenant".getBytes(US_ASCII);
     private static final FieldNames ANY_OP = new FieldNames("op");
     private static final FieldNames ANY_TENANT = new FieldNames("tenant");
 
@@ -53,30 +58,27 @@ final class NativeFormat implements EventFormat {
         hasIdentifiers = false;
         hasEnvelope = false;
         erasure.clear();
-        for (boolean more = json.enterObject(); more; more = json.nextField()) {
-            if (json.textIs(IDENTIFIERS)) {
-                hasIdentifiers = true;
-                readIdentifiers(json, events);
-            } else if (json.textIs(TENANT)) {
-                isOtherTenants |= events.isOtherTenant(json);
-            } else if (json.textIs(TS)) {
-                ts = Timestamps.read(json);
-            } else if (json.textIs(ID)) {
-                events.readId(json);
-            } else if (json.textIs(OP)) {
-                op = readOp(json);
-            } else if (json.textIs(CONFIRMED)) {
-                json.readRaw();
-                events.setConfirmed(json.textIs(TRUE));
-            } else if (json.textIs(UNSURE)) {
-                json.readRaw();
-                isUnsure = json.textIs(TRUE);
-            } else if (json.textIs(IGNORED_TS)) {
-                events.setIgnoredTs(Timestamps.read(json));
-            } else {
-                readOther(json, events);
+        for (Field field = json.enterObject(FIELDS); field != null; field = json.nextField(FIELDS)) {
+            switch (field) {
+                case IDENTIFIERS -> {
+                    hasIdentifiers = true;
+                    readIdentifiers(json, events);
+                }
+                case TENANT -> isOtherTenants |= events.isOtherTenant(json);
+                case TS -> ts = Timestamps.read(json);
+                case ID -> events.readId(json);
+                case OP -> op = readOp(json);
+                case CONFIRMED -> events.setConfirmed(readIsTrue(json));
+                case UNSURE -> isUnsure = readIsTrue(json);
+                case IGNORED_TS -> events.setIgnoredTs(Timestamps.read(json));
+                case OTHER -> readOther(json, events);
             }
         }
+    }
+
+    private static boolean readIsTrue(JsonScanner json) {
+        json.readRaw();
+        return json.textIs(TRUE);
     }
 
     /** An unlink whose op went unread would be saved as a link. */
@@ -134,8 +136,7 @@ final class NativeFormat implements EventFormat {
         }
         for (boolean more = json.enterArray(); more; more = json.nextElement()) {
             if (json.peek() == '"') {
-                json.readString();
-                events.addIdentifier(json);
+                events.readIdentifier(json);
             } else {
                 json.readRaw();
                 events.ignore(json, Flaw.NOT_A_STRING);

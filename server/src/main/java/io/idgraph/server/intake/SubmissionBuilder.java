@@ -174,6 +174,10 @@ final class SubmissionBuilder {
     /** Consumes the next value as the event's ID. A number counts as its spelling. */
     void readId(JsonScanner json) {
         id.resize(0);
+        idInvalid = false;
+        if (json.readUuid(id)) {
+            return;
+        }
         int first = json.peek();
         if (first == '"') {
             json.readString();
@@ -187,7 +191,7 @@ final class SubmissionBuilder {
         idInvalid = json.textLength() > PackedText.BYTES_MAX
                 || !Utf8.isValid(json.text(), json.textStart(), json.textEnd());
         if (!idInvalid) {
-            id.raw(json.text(), json.textStart(), json.textLength());
+            EventBatch.Builder.packId(json.text(), json.textStart(), json.textLength(), id);
         }
     }
 
@@ -207,8 +211,13 @@ final class SubmissionBuilder {
         hasInvalid = false;
     }
 
-    /** Adds the scanner's text as {@code type:value}. */
-    void addIdentifier(JsonScanner json) {
+    /** Consumes a string, and adds it as {@code type:value}. */
+    void readIdentifier(JsonScanner json) {
+        if (!isOverfull() && json.readUsualIdentifier(normaliser)) {
+            addPacked(json);
+            return;
+        }
+        json.readString();
         if (!isOverfull()) {
             note(normaliser.normalise(json.text(), json.textStart(), json.textEnd()), json);
         }
@@ -323,16 +332,7 @@ final class SubmissionBuilder {
             int bytesBefore = batch.byteSize();
             boolean received = ts == Timestamps.ABSENT;
             int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
-            batch.add(
-                    op,
-                    flags | moreFlags,
-                    id.array(),
-                    0,
-                    id.size(),
-                    received ? nowMillis : ts,
-                    ignoredTs,
-                    shown,
-                    identifiers);
+            batch.add(op, flags | moreFlags, id, received ? nowMillis : ts, ignoredTs, shown, identifiers);
             hasUnlinks |= op == Op.UNLINK;
             int bytes = batch.byteSize() - bytesBefore;
             measure.add(bytes, EventWeight.of(identifiers.size(), bytes), op == Op.LINK);
@@ -360,13 +360,17 @@ final class SubmissionBuilder {
         }
         Flaw linkFlaw = normaliser.strictLinkFlaw();
         if (linkFlaw == null) {
-            identifiers.add(normaliser.packed(), 0);
-            if (strongest != null) {
-                strongest.consider(normaliser.packed(), echo(json));
-            }
+            addPacked(json);
         } else {
             unfitForLinks.add(Identifier.at(normaliser.packed(), 0));
             ignore("", json, linkFlaw);
+        }
+    }
+
+    private void addPacked(JsonScanner json) {
+        identifiers.add(normaliser.packed(), 0);
+        if (strongest != null) {
+            strongest.consider(normaliser.packed(), echo(json));
         }
     }
 
@@ -457,7 +461,7 @@ final class SubmissionBuilder {
     }
 
     private Remark remark(@Nullable RefusalReason refusal) {
-        String eventId = id.size() == 0 ? null : new String(id.array(), 0, id.size(), UTF_8);
+        String eventId = id.size() == 0 ? null : PackedText.read(id.array()[0], id.array(), 1);
         return new Remark(eventCount, eventId, refusal, List.copyOf(ignored));
     }
 

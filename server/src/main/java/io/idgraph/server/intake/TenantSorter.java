@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * are spelt. All tenants' events are packed in one row, and sorted at the end.
  */
 final class TenantSorter implements EventSorter, EventFormat {
-    private static final byte[] TENANT = "tenant".getBytes(US_ASCII);
+    private enum Field {
+        TENANT,
+        OTHER
+    }
+
+    private static final KnownNames<Field> FIELDS = new KnownNames<>(Field.values());
 
     /** Longer than any tenant's name. */
     private static final int NAME_BYTES_MAX = 64;
@@ -131,9 +136,9 @@ final class TenantSorter implements EventSorter, EventFormat {
     }
 
     private void readTenant(JsonScanner json) {
-        for (boolean more = json.enterObject(); more; more = json.nextField()) {
+        for (Field field = json.enterObject(FIELDS); field != null; field = json.nextField(FIELDS)) {
             int valueStart = json.position();
-            if (json.textIs(TENANT) && json.peek() == '"') {
+            if (field == Field.TENANT && json.peek() == '"') {
                 json.readString();
                 events.noteOwnName(valueStart, json.position());
                 if (json.textLength() <= NAME_BYTES_MAX && (onlyTenant == null || json.textIs(onlyTenant))) {

@@ -7,6 +7,7 @@ import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
@@ -125,7 +126,7 @@ public final class TenantTable {
         rows[at + SHARD] = ShardWrite.shardOf(known.entry);
         rows[at + IS_WHOLE] = known.entry.isMeantToBeWhole() ? 1 : 0;
         rows[at + SPELLING] = spellings.indexOf(known.spellingCode);
-        names.raw(name.getBytes(US_ASCII));
+        names.raw(name.getBytes(US_ASCII)).reserve(Long.BYTES);
         boolean isCrowded = 2 * size > slots.length;
         if (isCrowded) {
             slots = new int[2 * slots.length];
@@ -141,7 +142,11 @@ public final class TenantTable {
             return false;
         }
         int own = rows[row * ROW_INTS + NAME_START];
-        return Arrays.equals(names.array(), own, own + length, text, start, start + length);
+        long difference = 0;
+        for (int at = 0; at < length; at += Long.BYTES) {
+            difference |= wordAt(names.array(), own + at, length - at) ^ wordAt(text, start + at, length - at);
+        }
+        return difference == 0;
     }
 
     int id(int row) {
@@ -200,10 +205,15 @@ public final class TenantTable {
 
     /** Only operators choose the names that are stored. */
     private static int hash(byte[] text, int start, int length) {
-        int hash = 0;
-        for (int i = start; i < start + length; i++) {
-            hash = 127 * hash + text[i];
+        long hash = 0;
+        for (int at = 0; at < length; at += Long.BYTES) {
+            hash = HashCommon.mix(hash + wordAt(text, start + at, length - at));
         }
-        return HashCommon.mix(hash);
+        return (int) HashCommon.mix(hash);
+    }
+
+    /** Up to eight of the bytes that are left. */
+    private static long wordAt(byte[] text, int at, int left) {
+        return LittleEndian.getPadded(text, at) & -1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - left));
     }
 }

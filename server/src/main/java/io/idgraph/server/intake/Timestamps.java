@@ -21,8 +21,11 @@ final class Timestamps {
 
     /** Consumes the next value. Parts of a millisecond are dropped. */
     static long read(JsonScanner json) {
+        long ts = json.readLongInteger();
+        if (ts >= 0) {
+            return ts;
+        }
         int first = json.peek();
-        long ts;
         if (first == '"') {
             json.readString();
             ts = json.textLength() > SECONDS_END
