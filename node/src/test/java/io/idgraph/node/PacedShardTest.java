@@ -4,6 +4,7 @@ import static io.idgraph.node.TestCluster.link;
 import static io.idgraph.node.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
@@ -23,12 +24,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PacedShardTest {
     private static final int SLOW_BYTES_PER_MILLI = 250;
 
-    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+    private TestCluster cluster;
     private long linkFreeAt;
 
     @ParameterizedTest
-    @CsvSource({"LINK, 1", "UNLINK, 1", "LINK, 2"})
-    void theBusyTenantIsRefusedAtOnceAndItsNeighbourNeverWaits(Op op, int partitions) {
+    @CsvSource({"LINK, 1, 3", "UNLINK, 1, 3", "LINK, 2, 3", "LINK, 1, 2", "UNLINK, 1, 2", "LINK, 2, 2"})
+    void theBusyTenantIsRefusedAtOnceAndItsNeighbourNeverWaits(Op op, int partitions, int level) {
+        cluster = new TestCluster(
+                1, NodeSettings.defaults(), _ -> 4L << 30, 3, _ -> 1, _ -> new Levels(Levels.SECOND, level));
         TenantEntry busy = cluster.put("busy", partitions);
         TenantEntry created = cluster.put("quiet", 1);
         cluster.world.runFor(5_000);
@@ -43,16 +46,21 @@ class PacedShardTest {
                 .toList());
 
         Set<Failure> failures = new HashSet<>();
+        Set<String> reasons = new HashSet<>();
         boolean hasCaughtUp = false;
         for (int i = 0; i < 3_000 && !hasCaughtUp; i++) {
             Futures.whenDone(cluster.service(leader).write(busy, "", batch), (_, error) -> {
                 if (error != null) {
                     failures.add(error.failure());
+                    reasons.add(error.getMessage());
                 }
             });
             if (i % 10 == 0) {
                 long began = cluster.world.millis();
                 cluster.write(leader, quiet, link(1, "cookie:" + i));
+                if (op == Op.LINK && partitions == 1) {
+                    cluster.write(leader, busy, operator(Op.UNLINK, "urgent" + i, 1, "login:a", "cookie:a"));
+                }
                 assertThat(cluster.world.millis() - began).isLessThan(400);
             }
             cluster.world.runFor(100);
@@ -62,6 +70,9 @@ class PacedShardTest {
 
         assertThat(failures).containsExactly(Failure.OVERLOADED);
         assertThat(hasCaughtUp).isTrue();
+        assertThat(reasons.stream().anyMatch(reason -> reason.contains("is behind")))
+                .as("whether the gateway has handed writes back, which takes the shard's grants")
+                .isEqualTo(level > Levels.SECOND);
     }
 
     private void slowDown(String node) {

@@ -134,8 +134,8 @@ public final class ShardWrite {
         return spellings[part];
     }
 
-    public int byteSize(int part) {
-        return lengths[part];
+    public boolean isUrgent(int part) {
+        return ShardCredit.isUrgent(hasLinks(part), lengths[part]);
     }
 
     public int eventCount(int part) {

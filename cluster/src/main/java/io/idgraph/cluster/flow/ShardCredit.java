@@ -14,9 +14,9 @@ import java.util.function.LongSupplier;
  * The packed bytes that one loop's gateway has open at each shard. They are taken as a call is sent, and return with its
  * answer, or as much later as the shard's {@link Grant} says.
  *
- * <p>A shard that keeps up has no limit here, since the {@link Door} bounds them all. One that is <em>short</em>, because
- * other calls have overtaken one of its own or it withholds credit, gets only what it has lately saved in the caller's
- * patience. A tenant may then hold no more than it leaves free, so the busiest are handed back first.
+ * <p>A shard that keeps up has no limit here, since the {@link Door} bounds them all. One whose call others have
+ * overtaken is <em>short</em>, and gets only what it has lately saved in the caller's patience. One that is in {@link Debt}
+ * gets the least. A tenant may then hold no more than it leaves free, so the busiest are handed back first.
  */
 public final class ShardCredit {
     /** How much later than others a part may be if other tenants' events wait with it. */
@@ -30,6 +30,8 @@ public final class ShardCredit {
 
     /** A tenant that holds so little is not why its shard is short. */
     private static final long QUIET_BYTES = 2 << 10;
+
+    private static final int URGENT_BYTES_MAX = 64 << 10;
 
     private final LongSupplier clock;
     private final BaseLatency latency = new BaseLatency();
@@ -74,6 +76,11 @@ public final class ShardCredit {
         clock = millis;
     }
 
+    /** Such a part is never handed back, since its retractions may be what ends a flood. */
+    public static boolean isUrgent(boolean hasLinks, int packedBytes) {
+        return !hasLinks && packedBytes <= URGENT_BYTES_MAX;
+    }
+
     /** If not, it {@link #admits} every part. */
     public boolean isShort(int shard, long patienceMillis) {
         Account account = accounts.get(shard);
@@ -86,14 +93,14 @@ public final class ShardCredit {
     /** If not, the tenant's part must be handed back unsent. */
     public boolean admits(int shard, int tenant, long patienceMillis) {
         Account account = accounts.get(shard);
-        if (account == null
-                || !(hasOvertakenCall(account, patienceMillis)
-                        || account.withheldMillisOf(tenant) > Debt.FREE_MILLIS)) {
+        boolean isInDebt = account != null && account.withheldMillisOf(tenant) > Debt.FREE_MILLIS;
+        if (account == null || !(isInDebt || hasOvertakenCall(account, patienceMillis))) {
             return true;
         }
         long now = clock.getAsLong();
         takeBackWithheld(account, now);
-        long credit = 2 * Math.max(BYTES_MIN, account.saved.bytesIn(latency.plus(patienceMillis), now));
+        long provenBytes = isInDebt ? 0 : account.saved.bytesIn(latency.plus(patienceMillis), now);
+        long credit = 2 * Math.max(BYTES_MIN, provenBytes);
         long own = account.bytesByTenant.get(tenant);
         return own < credit - account.bytes
                 || (own <= QUIET_BYTES && !isOvertaken(account.newestAnswered, patienceMillis));

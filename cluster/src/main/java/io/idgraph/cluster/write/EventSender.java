@@ -39,9 +39,6 @@ public final class EventSender {
     /** Up to so many open parts of one answer go on alone, so that none waits for another. */
     private static final int PARTS_ALONE_MAX = 8;
 
-    /** Retractions of this size need no credit. They may be what ends a flood. */
-    private static final int URGENT_BYTES_MAX = 64 << 10;
-
     private final HomeRouter router;
     private final Descriptions descriptions;
     private final GroupCalls groups;
@@ -79,7 +76,8 @@ public final class EventSender {
     public CompletableFuture<Outcomes> sendAlone(TenantEntry tenant, String spelling, EventBatch batch, long deadline) {
         int shard = router.lastKnown(tenant).shard();
         int bytes = batch.byteSize();
-        if (!isUrgent(batch.hasLinks(), bytes) && !credit.admits(shard, tenant.id(), ShardCredit.OWN_PATIENCE_MILLIS)) {
+        if (!ShardCredit.isUrgent(batch.hasLinks(), bytes)
+                && !credit.admits(shard, tenant.id(), ShardCredit.OWN_PATIENCE_MILLIS)) {
             return CompletableFuture.failedFuture(noCredit());
         }
         ShardCredit.Loan loan = credit.lend(shard);
@@ -101,17 +99,12 @@ public final class EventSender {
     private boolean handBackExcess(ShardWrite write, long patienceMillis) {
         ServiceException refusal = null;
         for (int part = 0; part < write.parts(); part++) {
-            if (!credit.admits(write.shard(), write.tenant(part).id(), patienceMillis)
-                    && !isUrgent(write.hasLinks(part), write.byteSize(part))) {
+            if (!credit.admits(write.shard(), write.tenant(part).id(), patienceMillis) && !write.isUrgent(part)) {
                 refusal = refusal == null ? noCredit() : refusal;
                 write.failed(part, refusal);
             }
         }
         return refusal != null;
-    }
-
-    private static boolean isUrgent(boolean hasLinks, int bytes) {
-        return !hasLinks && bytes <= URGENT_BYTES_MAX;
     }
 
     private static ServiceException noCredit() {

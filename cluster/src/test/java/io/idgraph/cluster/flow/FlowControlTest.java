@@ -39,7 +39,7 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {10, 50, 150})
+    @ValueSource(ints = {10, 150, 50})
     void aFloodIsSavedAtTheClustersRateWithShortQueuesAndLeavesNoWaitBehind(int rate) {
         model.requestsPerSecond = rate;
         model.offer(5 * rate, 10).run(10);
@@ -94,8 +94,8 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {2_000, TIME_LIMIT_MILLIS})
-    void slowOrDeadShardsDelayNoOthers(long millis) {
+    @ValueSource(ints = {2_000, (int) TIME_LIMIT_MILLIS})
+    void slowOrDeadShardsDelayNoOthers(int millis) {
         model.offer(35, 3).run(3);
         Arrays.fill(model.delayMillis, 0, 3, millis);
         Counts trouble = model.offer(35, 20).run(20);
@@ -179,6 +179,54 @@ class FlowControlTest {
         Arrays.fill(model.grants, Grant.AT_ONCE);
         model.offer(200, 8).run(8);
         assertThat(model.offer(200, 1).run(1).longestAtDoor(COLLECTOR)).isZero();
+    }
+
+    @Test
+    void aShardsWithheldCreditSlowsTheBusyTenantAndNoQuietOne() {
+        assertSlowsOnlyTheBusyTenant(new Grant(4_000, List.of()));
+    }
+
+    @Test
+    void soDoesCreditThatIsWithheldForItsSlices() {
+        assertSlowsOnlyTheBusyTenant(new Grant(0, List.of(new Grant.Slowed(0, 4_000))));
+    }
+
+    private void assertSlowsOnlyTheBusyTenant(Grant grant) {
+        model.requestsPerSecond = 500;
+        model.grants[0] = grant;
+        model.offer(ownPathOf(0), 20, 20, () -> eventsWith(0, EVENTS));
+        model.offer(
+                ownPathOf(SHARDS),
+                1,
+                20,
+                () -> IntStream.range(0, TENANTS)
+                        .map(tenant -> tenant == SHARDS ? 5 : 0)
+                        .toArray());
+        model.run(10);
+        Counts paced = model.run(10);
+        assertThat(paced.saved[0] / EVENTS).isBetween(3L, 30L);
+        assertThat(paced.handedBack[SHARDS]).isZero();
+
+        model.grants[0] = Grant.AT_ONCE;
+        model.offer(ownPathOf(0), 20, 10, () -> eventsWith(0, EVENTS)).run(9);
+        assertThat(model.run(1).handedBack()).isZero();
+    }
+
+    @Test
+    void aQuietTenantOfALateShardOutlastsABusyOne() {
+        model.offer(35, 3).run(3);
+        model.delayMillis[0] = 1_000;
+        model.offer(
+                COLLECTOR,
+                20,
+                12,
+                () -> IntStream.range(0, TENANTS)
+                        .map(tenant -> tenant == 0 ? 500 : 10)
+                        .toArray());
+        model.run(2);
+        Counts late = model.run(10);
+        assertThat(late.handedBack[0]).isPositive();
+        assertThat(late.saved[SHARDS]).isGreaterThan(2 * late.handedBack[SHARDS]);
     }
 
     @Test

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -134,14 +133,15 @@ final class MultiTenantRequest {
     /** A tenant that holds too much of the door's credit has the largest part of most requests. */
     private static SortedParts withinShare(SortedParts parts, Door.Ticket ticket) {
         int largest = parts.largest();
-        if (largest < 0) {
+        ShardWrite write = largest < 0 ? null : parts.writeOfPart()[largest];
+        if (write == null || write.isUrgent(parts.placeInWrite()[largest])) {
             return parts;
         }
         if (!ticket.admitsLargestPart(parts.tenants()[largest].name(), parts.unendedEvents(largest))) {
             var refusal = new ServiceException(Failure.OVERLOADED, "the tenant is sending more than its share");
             return parts.without(Map.of(largest, refusal));
         }
-        var _ = Objects.requireNonNull(parts.writeOfPart()[largest]).done().thenRun(ticket::largestPartEnded);
+        var _ = write.done().thenRun(ticket::largestPartEnded);
         return parts;
     }
 

@@ -117,6 +117,11 @@ class WriteAdmissionTest {
         assertThat(reply.ok().findValuesAsText("reason")).containsExactly("overloaded");
         assertThat(reply.headers().firstValue("retry-after")).contains("1");
 
+        String block = "{tenant:'t', op:'block', id:'b', identifiers:['device:k']}";
+        assertThat(node.client("key").post(SHARED, block).ok().findValuesAsText("reason"))
+                .as("a retraction is sent all the same")
+                .containsExactly("unavailable");
+
         neighbour.close();
         assertThat(node.client("key").post(SHARED, LINK).ok().findValuesAsText("reason"))
                 .containsExactly("unavailable");
