@@ -56,7 +56,7 @@ def stubs() -> Iterator[Stubs]:
 @pytest.fixture
 def clock(monkeypatch: pytest.MonkeyPatch) -> Clock:
     clock = Clock()
-    for module in ("_backlog", "_caller", "_router", "_writer"):
+    for module in ("_backlog", "_caller", "_long_polls", "_router", "_writer"):
         monkeypatch.setattr(f"idgraph.{module}.monotonic", clock.now)
     monkeypatch.setattr("idgraph._caller.sleep", clock.sleep)
     monkeypatch.setattr("idgraph._caller.FIRST_LOOKUP_SECONDS", PATIENCE)

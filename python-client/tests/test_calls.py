@@ -161,3 +161,14 @@ def test_forked_processes_get_their_own_answers(cluster: Cluster, shop: Tenant) 
         for child in children:
             child.join()
     assert [child.exitcode for child in children] == [0, 0, 0]
+
+
+def test_a_send_can_give_profiles_and_a_call_takes_a_list(client: Client, shop: Tenant) -> None:
+    [own] = shop.send([Event.link("cookie:c1", "login:ada", ts=1)], profiles=True)
+    [shared] = client.send([(shop.name, Event.link("cookie:c2", "login:ada", ts=2))], profiles=True)
+    events = [{"ts": 3, "identifiers": ["cookie:c3", "login:ada"]}]
+    answer = client.call("POST", f"/v1/tenants/{shop.name}/events", events, query={"profiles": "true"})
+    profile = shop.resolve("login:ada")
+    assert profile
+    assert {own.profile_id, shared.profile_id, answer["results"][0]["profile_id"]} == {profile.profile_id}
+    assert own.profile_of == "login:ada"

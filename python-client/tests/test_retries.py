@@ -209,3 +209,17 @@ def test_a_lookup_ends_by_its_deadline(stubs: Stubs, clock: Clock) -> None:
     assert raised.value.temporary
     assert len(stub.seen) == 3
     assert clock.now() - start < 20
+
+
+def test_a_long_poll_that_a_proxy_cuts_is_asked_again_with_less_wait(stubs: Stubs, clock: Clock) -> None:
+    waits = []
+
+    def proxy(seen: Seen) -> Reply:
+        waits.append(int(seen.query.get("wait") or seen.events[0]["wait"]))
+        clock.sleep(min(15, waits[-1]))
+        return Reply("a page", 504) if waits[-1] >= 15 else Reply({"changes": [], "cursor": "c", "as_of": 1})
+
+    client = Client(stubs(proxy).url, "key", retry_for=5)
+    client.tenant("shop").changes(0, wait=30)
+    client.call("POST", "/v1/changes", {"after": {"shop": 0}, "wait": 20})
+    assert waits == [30, 7, 7]

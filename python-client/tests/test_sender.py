@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import threading
+from time import monotonic
 
 import pytest
 from conftest import PATIENCE, Stubs
@@ -121,3 +122,95 @@ for n in range(1000):
 """
     subprocess.run([sys.executable, "-c", program], check=True)
     assert [event["ts"] for seen in stub.seen for event in seen.events] == list(range(1000))
+
+
+def handed_back(seen: Seen) -> Reply:
+    return Reply({"results": [{"status": "retry", "reason": "overloaded"} for _ in seen.events]})
+
+
+def test_overload_is_waited_out_for_longer_than_retries_last_and_told_of(
+    stubs: Stubs, caplog: pytest.LogCaptureFixture
+) -> None:
+    calm = monotonic() + 3
+    log: list[int] = []
+
+    def script(seen: Seen) -> Reply:
+        if monotonic() < calm:
+            return handed_back(seen) if len(stub.seen) == 3 else error(429, "overloaded")
+        log.extend(event["ts"] for event in seen.events)
+        return saved(seen)
+
+    stub = stubs(script)
+    with Client(stub.url, "key", retry_for=2).sender(on_refused=print) as sender:
+        for n in range(1000):
+            sender.add("shop", link(n))
+    assert log == list(range(1000))
+    assert "the events of shop are waiting: overloaded" in caplog.text
+
+
+def test_a_listener_can_end_the_wait(stubs: Stubs) -> None:
+    def on_wait(_tenant: str, error: IdgraphError) -> None:
+        raise error
+
+    sender = patient(stubs(handed_back)).sender(on_refused=print, on_wait=on_wait)
+    sender.add("shop", link(1))
+    with pytest.raises(SendError, match="overloaded") as raised:
+        sender.close()
+    assert raised.value.unsent == {"shop": [link(1)]}
+
+
+def test_a_tenant_that_is_handed_back_goes_on_its_own_path_until_it_has_caught_up(stubs: Stubs) -> None:
+    all_added = threading.Event()
+
+    def script(seen: Seen) -> Reply:
+        all_added.wait()
+        return handed_back(seen) if len(stub.seen) == 1 else saved(seen)
+
+    stub = stubs(script)
+    with patient(stub).sender(on_refused=print) as sender:
+        for n in range(3000):
+            sender.add("hot", link(n))
+        all_added.set()
+        sender.flush()
+        sender.add("hot", link(3000))
+    assert [seen.path for seen in stub.seen[1:-1]] == ["/v1/tenants/hot/events"] * (len(stub.seen) - 2)
+    assert stub.seen[-1].path == "/v1/events"
+    assert [event["ts"] for seen in stub.seen[1:] for event in seen.events] == list(range(3001))
+
+
+def test_one_that_is_gone_by_then_gets_a_result_for_each_event(stubs: Stubs) -> None:
+    replies = {"results": [{"status": "retry", "reason": "overloaded"}]}, {"results": [{"status": "refused"}]}
+    refused: list[object] = []
+    stub = stubs(first(Reply(replies[0]), error(404, "unknown_tenant"), Reply(replies[1])))
+    with patient(stub).sender(on_refused=lambda *each: refused.append(each)) as sender:
+        sender.add("hot", link(1))
+    assert len(refused) == 1
+
+
+def test_a_tenant_that_waits_leaves_room_in_the_buffer(stubs: Stubs) -> None:
+    has_room, well_is_saved = threading.Event(), threading.Event()
+
+    def script(seen: Seen) -> Reply:
+        return saved(seen) if has_room.is_set() or b"full" not in seen.body else handed_back(seen)
+
+    with patient(stubs(script)).sender(
+        on_refused=print, on_saved=lambda *_: well_is_saved.set(), buffer_bytes=20_000
+    ) as sender:
+
+        def add(tenant: str, count: int) -> threading.Thread:
+            def run() -> None:
+                for n in range(count):
+                    sender.add(tenant, link(n))
+
+            thread = threading.Thread(target=run, daemon=True)
+            thread.start()
+            return thread
+
+        full = add("full", 100)
+        full.join(0.5)
+        add("well", 1)
+        try:
+            assert well_is_saved.wait(30)
+        finally:
+            has_room.set()
+            full.join()

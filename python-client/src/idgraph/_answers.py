@@ -15,7 +15,7 @@ class Ignored(Struct, frozen=True):
 
 # It can be in no cycle, so the collector need not scan the many that are in flight.
 class Result(Struct, frozen=True, gc=False):
-    """What became of one event. A refused one has a `reason` and a `message`."""
+    """What became of one event. A refused one has a `reason` and a `message`. The last three need `profiles`."""
 
     status: str
     position: int = 0
@@ -27,6 +27,9 @@ class Result(Struct, frozen=True, gc=False):
     removed: int | None = None
     held_partners: tuple[str, ...] = ()
     truncated: bool = False
+    profile_id: str | None = None
+    version: int | None = None
+    profile_of: str | None = None
 
     @property
     def saved(self) -> bool:

@@ -39,7 +39,7 @@ class Attempts:
         self.made += 1
         if self.last_deletion is None and deletion_heard is not None:
             self.last_deletion = deletion_heard
-            if request.method == "POST" and request.body and _KEYS.fullmatch(request.path):
+            if request.method == "POST" and request.body.startswith(b"{") and _KEYS.fullmatch(request.path):
                 self.request_id = str(uuid4())
         if self.last_deletion is not None and _BY_NAME.fullmatch(request.path):
             request = replace(request, query={"last_deletion": self.last_deletion, **request.query})

@@ -34,9 +34,8 @@ def fields_of(event: Event) -> bytes:
 
 
 class Backlog:
-    def __init__(self, tenant: str, limit: int = EVENTS_MAX, tenant_id: str | None = None) -> None:
+    def __init__(self, tenant: str, limit: int = EVENTS_MAX) -> None:
         self.tenant = checked_name(tenant)
-        self.tenant_id = tenant_id
         # Each with its fields. Those in flight are the first.
         self.events: deque[tuple[Event, bytes]] = deque()
         self.settled = 0
@@ -45,10 +44,15 @@ class Backlog:
         self.failure: IdgraphError | None = None
         self.limit = limit
         self.goes_alone = False
+        # It stood out among those that a node handed back. On its own path it waits its turn, until it has caught up.
+        self.is_too_busy = False
+        # What they cost in a sender's buffer.
+        self.held_bytes = 0
         self.not_before = 0.0
         self.in_doubt_until = 0.0
         self.blamed: frozenset[str] = frozenset()
-        self.troubled_since: float | None = None
+        self.is_troubled = False
+        self.give_up_at: float | None = None
         # Those at its events that have been sent and have no result.
         self.attempts = Attempts()
         self._attempted = 0
@@ -68,10 +72,12 @@ class Backlog:
             self.events.popleft()
         self.settled += count
 
-    def progressed(self, count: int) -> None:
+    def progressed(self, count: int, was_all: bool) -> None:
+        """`was_all` says whether the request had all the events that there were when it left."""
+        self.is_too_busy &= not was_all
         self.limit = max(self.limit, count + (count // 4 + 1 if self._has_shrunk else count))
         self.goes_alone = False
-        self.troubled_since = None
+        self.is_troubled, self.give_up_at = False, None
         self.blamed = frozenset()
         self._backoff = FIRST_PAUSE_SECONDS
 
@@ -79,14 +85,14 @@ class Backlog:
         self._has_shrunk = True
         self.limit = max(1, sent // 2)
 
-    def postpone(self, retry_after: float, retry_for: float) -> bool:
-        """Sets the time of the next attempt. False if it is time to give up."""
+    def postpone(self, retry_after: float, retry_for: float | None) -> bool:
+        """Sets the time of the next attempt. False if it is time to give up, which it never is without `retry_for`."""
         now = monotonic()
-        if self.troubled_since is None:
-            self.troubled_since = now
+        self.is_troubled = True
+        self.give_up_at = None if retry_for is None else self.give_up_at or now + retry_for
         self.not_before = now + retry_after + random.uniform(self._backoff / 2, self._backoff)
         self._backoff = min(2 * self._backoff, PAUSE_SECONDS_MAX)
-        return self.not_before < self.troubled_since + retry_for
+        return self.give_up_at is None or self.not_before < self.give_up_at
 
 
 def error_of(backlogs: Sequence[Backlog]) -> SendError | None:

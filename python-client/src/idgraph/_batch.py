@@ -19,9 +19,12 @@ class Part:
     """The first events of one backlog. Once it has been posted, the first of those have results."""
 
     backlog: Backlog
+    # How many the backlog had then.
+    backlog_size: int
     events: list[tuple[Event, bytes]] = field(default_factory=list)
     results: list[Result] = field(default_factory=list)
     failure: IdgraphError | None = None
+    waits_for: IdgraphError | None = None
 
     def lines(self) -> bytes:
         head = b'{"tenant":"%s",' % self.backlog.tenant.encode()
@@ -36,14 +39,14 @@ def next_batch(due: Iterable[Backlog], routes: Routes) -> list[Part]:
     for backlog in due:
         group = (
             routes.cell_of(backlog.tenant),
-            backlog.troubled_since is None,
-            backlog.goes_alone and backlog.tenant,
+            backlog.is_troubled,
+            (backlog.goes_alone or backlog.is_too_busy) and backlog.tenant,
             backlog.attempts.last_deletion,
         )
         first_group = first_group or group
         if group != first_group:
             continue
-        part = Part(backlog)
+        part = Part(backlog, len(backlog.events))
         parts.append(part)
         for pending in islice(backlog.events, min(backlog.limit, EVENTS_MAX - count)):
             part.events.append(pending)

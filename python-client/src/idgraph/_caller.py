@@ -13,6 +13,7 @@ import msgspec
 
 from ._attempts import Attempts
 from ._errors import NO_ANSWER, IdgraphError, blames_node, leaves_doubt
+from ._long_polls import LongPolls
 from ._router import Router
 from ._routes import Routes
 from ._transport import Answer, Request, T
@@ -49,6 +50,8 @@ class Call(Generic[T]):
     retry_for: float | None = None
     # Whether the caller handles a temporary error itself.
     handles: Callable[[IdgraphError], bool] = lambda _: False
+    # What makes an attempt at a node within some seconds, if that is not simply the request.
+    attempt: Callable[[str, float], Answer[T]] | None = None
     # Until when one of its attempts may still take effect.
     in_doubt_until: float = 0
     # The nodes to try last.
@@ -90,6 +93,7 @@ class Caller:
         self.timeout = timeout
         self.retry_for = retry_for
         self._abandoned_until = 0.0
+        self._long_polls = LongPolls()
         # The time that each node last told, and when it did.
         self._told: dict[str, tuple[int | None, float]] = {}
         self._last_deletion_heard: int | None = None
@@ -133,13 +137,16 @@ class Caller:
         while True:
             nodes = self.router.ranked(call.way(self.router.routes()), blamed)
             seconds = max(0.001, min(min(patience, self.timeout) + upload, deadline - monotonic()))
+            call.request, began = self._long_polls.fitted(call.request), monotonic()
             try:
                 return self._attempt(nodes, call, seconds)
             except IdgraphError as error:
                 if call.attempts.start_over_after(error):
                     self._last_deletion_heard = call.attempts.last_deletion
                     continue
-                if not _may_repeat(call, error) or call.handles(error):
+                waited = self._long_polls.wait_cut_short(call.request, error, monotonic() - began)
+                deadline += waited
+                if not (waited or _may_repeat(call, error)) or call.handles(error):
                     raise
                 failure = error
             # What one node said tells more than another's silence.
@@ -162,6 +169,8 @@ class Caller:
             sleep(pause)
 
     def _attempt(self, nodes: Sequence[str], call: Call[T], seconds: float) -> Answer[T]:
+        if call.attempt:
+            return call.attempt(nodes[0], seconds)
         if call.kind in (Kind.PLAIN, Kind.LOOKUP):
             return self.router.send(nodes[0], call.request, seconds)
         if call.kind is Kind.LINKS:

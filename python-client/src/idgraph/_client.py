@@ -11,13 +11,14 @@ import msgspec
 from ._answers import Result
 from ._caller import Call, Caller, Kind
 from ._event import Event
+from ._lookups import Lookups
 from ._positions import Positions
 from ._router import ROUTES, Router
-from ._sender import Listener, Sender
+from ._sender import Listener, Sender, WaitListener
 from ._tenant import Tenant
 from ._tenant_id import pinned
 from ._transport import Query, Request, Transport
-from ._writer import Writer
+from ._writer import Way, Writer
 
 _URL = re.compile(r"https?://[^/?#@\s]+")
 _POSTED_READ = re.compile(r"/v1(/tenants/[^/]+)?/(resolve|changes)")
@@ -63,23 +64,38 @@ class Client:
         self._caller = Caller(Router(self._transport, seeds, route), timeout, retry_for)
         self._positions = Positions(consistency == "session")
         self._writer = Writer(self._caller, self._positions)
+        self._lookups = Lookups(self._caller.router)
 
     def tenant(self, name: str) -> Tenant:
-        return Tenant(name, self._caller, self._writer, self._positions)
+        return Tenant(name, self._caller, self._writer, self._lookups, self._positions)
 
-    def send(self, events: Iterable[tuple[str, Event]]) -> list[Result]:
-        """Saves pairs of a tenant and an event, each tenant's in order. A refusal is a result: check `saved`."""
-        return self._writer.send(events)
+    def send(self, events: Iterable[tuple[str, Event]], *, profiles: bool = False) -> list[Result]:
+        """Saves pairs of a tenant and an event, each tenant's in order. Otherwise it is as `Tenant.send`."""
+        return self._writer.send(events, Way(profiles=profiles))
 
-    def sender(self, *, on_refused: Listener, on_saved: Listener | None = None, buffer_bytes: int = 32 << 20) -> Sender:
-        """Opens a `Sender`. The listeners get a tenant, an event and its result.
+    def sender(
+        self,
+        *,
+        on_refused: Listener,
+        on_saved: Listener | None = None,
+        on_wait: WaitListener | None = None,
+        buffer_bytes: int = 32 << 20,
+    ) -> Sender:
+        """Opens a `Sender`. The first two listeners get a tenant, an event and its result.
 
         They run on the sender's threads, and must not call it. If one raises, so does the next `flush`.
+        `on_wait` gets a tenant and the error for which its events wait, and stops the tenant if it raises. By default
+        the logger `idgraph` warns every 5 seconds.
         """
-        return Sender(self._writer, on_refused, on_saved, buffer_bytes)
+        return Sender(self._writer, on_refused, on_saved, on_wait, buffer_bytes)
 
     def call(
-        self, method: str, path: str, body: Mapping[str, object] | None = None, *, query: Query | None = None
+        self,
+        method: str,
+        path: str,
+        body: Mapping[str, object] | Sequence[object] | None = None,
+        *,
+        query: Query | None = None,
     ) -> Any:
         """Makes any call whose answer is JSON, as in `call("PUT", "/v1/tenants/shop", {})`.
 
@@ -88,8 +104,11 @@ class Client:
         if not re.fullmatch(r"/[\w%./:~-]*", path, re.ASCII):
             raise ValueError("a path begins with a slash and is percent-encoded, and its parameters go in query")
         method, query = method.upper(), query or {}
-        wait = float(str(query.get("wait") or (body or {}).get("wait") or 0))
-        json = b"" if body is None else msgspec.json.encode(dict(body))
+        if isinstance(body, str | bytes):
+            raise TypeError("a body is a mapping or a list, which the client turns into JSON")
+        fields = dict(body) if isinstance(body, Mapping) else None
+        wait = float(str(query.get("wait") or (fields or {}).get("wait") or 0))
+        json = b"" if body is None else msgspec.json.encode(list(body) if fields is None else fields)
         request = Request(method, path, msgspec.json.decode, query, json, wait)
         is_read = method == "GET" or _POSTED_READ.fullmatch(path)
         call = Call(request) if is_read else pinned(self._caller, Call(request, Kind.ADMINISTRATIVE))

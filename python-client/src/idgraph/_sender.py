@@ -1,6 +1,7 @@
 """Buffers a stream of events, and saves it in the background."""
 
 import atexit
+import logging
 import os
 from collections.abc import Callable
 from dataclasses import replace
@@ -13,9 +14,10 @@ from ._backlog import Backlog, error_of, fields_of
 from ._batch import Part, next_batch
 from ._errors import NO_ANSWER, IdgraphError
 from ._event import Event
-from ._writer import Writer
+from ._writer import Way, Writer
 
 Listener = Callable[[str, Event, Result], object]
+WaitListener = Callable[[str, IdgraphError], object]
 
 THREADS = 4
 THREADS_FOR_TROUBLE = 2
@@ -25,19 +27,31 @@ EVENT_OVERHEAD_BYTES = 300
 GATHER_SECONDS = 0.01
 # A batch is taken whole, and one far above a quota would be followed by a long wait. So batches grow from here.
 FIRST_LIMIT = 256
+WARNING_SECONDS = 5
+
+_STREAM = Way(is_stream=True)
 
 
 class Sender:
     """Saves each tenant's events in the order they were added, also through retries. Thread-safe.
 
-    If a tenant's events fail for good, it stops: they stay in the buffer, and `add`, `flush` and `close` raise,
-    until you call `resume` or `withdraw`. Other tenants go on.
+    Overload is waited out for as long as it lasts. If a tenant's events fail for good, it stops: they stay in the
+    buffer, and `add`, `flush` and `close` raise, until you call `resume` or `withdraw`. Other tenants go on.
     """
 
-    def __init__(self, writer: Writer, on_refused: Listener, on_saved: Listener | None, buffer_bytes: int) -> None:
+    def __init__(
+        self,
+        writer: Writer,
+        on_refused: Listener,
+        on_saved: Listener | None,
+        on_wait: WaitListener | None,
+        buffer_bytes: int,
+    ) -> None:
         self._writer = writer
         self._on_refused = on_refused
         self._on_saved = on_saved
+        self._on_wait = on_wait or self._warn
+        self._next_warning = 0.0
         self._bytes_max = buffer_bytes
         self._bytes = 0
         self._stopped_bytes = 0
@@ -59,7 +73,7 @@ class Sender:
         atexit.register(self.close)
 
     def add(self, tenant: str, event: Event) -> None:
-        """Queues the event, and blocks while the buffer is full. If it raises, the event was not queued."""
+        """Queues the event, or else raises. It blocks while the tenant holds as much of the buffer as is still free."""
         fields = fields_of(event)
         cost = _cost(1, len(fields))
         self._check_process()
@@ -70,7 +84,7 @@ class Sender:
                     raise RuntimeError("the sender is closed")
                 if backlog and backlog.failure:
                     raise replace(backlog.failure)
-                if self._bytes + cost <= self._bytes_max or not self._bytes:
+                if self._bytes + cost + (backlog.held_bytes if backlog else 0) <= self._bytes_max or not self._bytes:
                     break
                 # Stopped tenants free no room, so the others would crawl or wait for ever.
                 if self._stopped_bytes and self._stopped_bytes + cost > self._bytes_max // 2:
@@ -80,6 +94,7 @@ class Sender:
                 backlog = self._backlogs[tenant] = Backlog(tenant, self._first_limit)
                 self._work.notify()
             backlog.events.append((event, fields))
+            backlog.held_bytes += cost
             self._bytes += cost
 
     def flush(self) -> None:
@@ -99,17 +114,17 @@ class Sender:
         """Sends a stopped tenant's events again."""
         with self._lock:
             backlog = self._unstop(tenant)
-            backlog.failure = backlog.troubled_since = None
+            backlog.failure, backlog.give_up_at, backlog.is_troubled = None, None, False
             self._work.notify()
 
     def withdraw(self, tenant: str) -> list[Event]:
         """Takes a stopped tenant's events out of the buffer, and lets it have new ones."""
         with self._lock:
-            events = list(self._unstop(tenant).events)
+            backlog = self._unstop(tenant)
             del self._backlogs[tenant]
-            self._bytes -= _cost_of(events)
+            self._bytes -= backlog.held_bytes
             self._progress.notify_all()
-            return [event for event, _ in events]
+            return [event for event, _ in backlog.events]
 
     def close(self) -> None:
         """Takes no more events, and flushes. It is called at the interpreter's exit at the latest."""
@@ -141,13 +156,13 @@ class Sender:
             raise RuntimeError("the sender is closed")
         if not backlog or not backlog.failure:
             raise ValueError(f"{tenant} has not stopped")
-        self._stopped_bytes -= _cost_of(list(backlog.events))
+        self._stopped_bytes -= backlog.held_bytes
         return backlog
 
     def _run(self, takes_trouble: bool) -> None:
         while parts := self._take(takes_trouble):
             try:
-                self._writer.post(parts)
+                self._writer.post(parts, _STREAM)
             except Exception as cause:
                 # Otherwise a flush would wait for ever.
                 for part in parts:
@@ -167,7 +182,9 @@ class Sender:
                 ready = [
                     each
                     for each in self._backlogs.values()
-                    if not each.in_flight and not each.failure and (takes_trouble or each.troubled_since is None)
+                    if not each.in_flight
+                    and not each.failure
+                    and (takes_trouble or not (each.is_troubled or each.is_too_busy))
                 ]
                 if not ready:
                     self._work.wait()
@@ -193,16 +210,29 @@ class Sender:
                 except BaseException as error:
                     with self._lock:
                         self._listener_error = self._listener_error or error
+        if part.waits_for:
+            try:
+                self._on_wait(part.backlog.tenant, part.waits_for)
+            except BaseException:
+                part.failure = part.backlog.attempts.outcome(part.waits_for)
+                self._writer.wait_out(part.backlog)
+
+    def _warn(self, tenant: str, error: IdgraphError) -> None:
+        if monotonic() >= self._next_warning:
+            self._next_warning = monotonic() + WARNING_SECONDS
+            logging.getLogger("idgraph").warning("the events of %s are waiting: %s", tenant, error)
 
     def _settle(self, part: Part) -> None:
         backlog, count = part.backlog, len(part.results)
         backlog.release(count)
         backlog.in_flight = False
-        self._bytes -= _cost_of(part.events[:count])
+        freed = _cost_of(part.events[:count])
+        backlog.held_bytes -= freed
+        self._bytes -= freed
         self._first_limit = max(self._first_limit, 2 * count)
         if part.failure:
             backlog.failure = part.failure
-            self._stopped_bytes += _cost_of(list(backlog.events))
+            self._stopped_bytes += backlog.held_bytes
         # It goes to the back, so that tenants take turns.
         del self._backlogs[backlog.tenant]
         if backlog.events:

@@ -1,6 +1,7 @@
 """The calls on one tenant's graph."""
 
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -11,10 +12,11 @@ from ._backlog import checked_name
 from ._caller import Call, Caller, Kind
 from ._errors import IdgraphError, SendError
 from ._event import Event
+from ._lookups import Lookups
 from ._positions import Positions
 from ._tenant_id import current_id
-from ._transport import Query, Request
-from ._writer import Writer
+from ._transport import Answer, Query, Request
+from ._writer import Way, Writer
 
 
 class _Resolved(msgspec.Struct):
@@ -49,11 +51,12 @@ class Tenant:
     type, the most recently seen first. Either implies `members`.
     """
 
-    def __init__(self, name: str, caller: Caller, writer: Writer, positions: Positions) -> None:
+    def __init__(self, name: str, caller: Caller, writer: Writer, lookups: Lookups, positions: Positions) -> None:
         self.name = checked_name(name)
         self._path = f"/v1/tenants/{name}"
         self._caller = caller
         self._writer = writer
+        self._lookups = lookups
         self._positions = positions
 
     @property
@@ -61,9 +64,13 @@ class Tenant:
         """The highest that this client has seen. Another process that passes it as `at_least` reads nothing older."""
         return self._positions.highest(self.name)
 
-    def send(self, events: Iterable[Event]) -> list[Result]:
-        """Saves the events in order, and gives a result for each. A refusal is a result: check `saved`."""
-        return self._writer.send(((self.name, event) for event in events), f"{self._path}/events")
+    def send(self, events: Iterable[Event], *, profiles: bool = False) -> list[Result]:
+        """Saves the events in order, and gives a result for each. A refusal is a result: check `saved`.
+
+        With `profiles`, a saved link's result has the profile of its strongest identifier. That needs an `enrich` or
+        admin key.
+        """
+        return self._writer.send(((self.name, event) for event in events), Way(own_paths=True, profiles=profiles))
 
     def unlink(self, *identifiers: str, id: str) -> Result:
         """Sends one `Event.unlink`, and raises if it is refused."""
@@ -83,16 +90,22 @@ class Tenant:
         at_least: int | None = None,
         deadline: float | None = None,
     ) -> Profile | None:
-        """The identifier's profile, or None if it is unknown."""
+        """The identifier's profile, or None if it is unknown or its value is invalid."""
 
         def request(position: int | None) -> Request[Profile]:
             query: Query = {"identifier": identifier, **_member_query(members, types, limit), "at_least": position}
             return Request("GET", f"{self._path}/resolve", _PROFILE, query)
 
+        def joined(position: int | None) -> Callable[[str, float], Answer[Profile]]:
+            return partial(self._lookups.attempt, self.name, identifier, position, request(position))
+
+        has_type = ":" in identifier
+        is_plain = has_type and not members and types is None and limit is None
         try:
-            return self._read(request, at_least, deadline, identifier)
+            return self._read(request, at_least, deadline, identifier, joined if is_plain else None)
         except IdgraphError as error:
-            if error.code == "unknown_identifier":
+            # A shared request does not tell the two apart.
+            if error.code == "unknown_identifier" or (has_type and error.message.startswith("invalid identifier")):
                 return None
             raise
 
@@ -168,10 +181,12 @@ class Tenant:
         asked: int | None,
         deadline: float | None,
         identifier: str | None = None,
+        attempt: Callable[[int | None], Callable[[str, float], Answer[_Read]]] | None = None,
     ) -> _Read:
         while True:
             at_least = self._positions.at_least(self.name, asked)
             call = Call(request(at_least), Kind.LOOKUP, lambda routes: routes.replicas(self.name, identifier), deadline)
+            call.attempt = attempt(at_least) if attempt else None
             try:
                 answer = self._caller.call(call).value
             except IdgraphError as error:
@@ -193,7 +208,7 @@ class Tenant:
         except IdgraphError as error:
             unsent = {self.name: [event]}
             raise SendError(error.status, error.code, error.message, unsent=unsent, results=[None]) from error
-        [result] = self._writer.send([(self.name, event)], f"{self._path}/events", tenant_id)
+        [result] = self._writer.send([(self.name, event)], Way(own_paths=True, tenant_id=tenant_id))
         if not result.saved:
             raise IdgraphError(200, result.reason or result.status, result.message or "the event was refused")
         return result
