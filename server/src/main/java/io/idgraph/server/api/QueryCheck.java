@@ -40,7 +40,10 @@ final class QueryCheck {
 
     void check(Route route, Request request) {
         // Nobody chooses what an SDK adds to its URL, and the SDK would drop a batch that got a 400.
-        if (route.access() == Access.SEGMENT) {
+        // Nor what a balancer adds to its probe. But a misspelt caught_up must not hurry a rollout on.
+        boolean isPlainProbe = route.kind() == Route.Kind.PROBE
+                && !request.query().raw().toLowerCase(Locale.ROOT).contains("caught");
+        if (route.access() == Access.SEGMENT || isPlainProbe) {
             request.ignoreQuery();
             return;
         }

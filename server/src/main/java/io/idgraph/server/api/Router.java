@@ -87,6 +87,11 @@ final class Router {
             branch = next;
         }
         Route route = branch.routes.get(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method);
+        if (route == null && method.equals(HttpMethod.OPTIONS)) {
+            // HAProxy's health checks use it.
+            Route read = branch.routes.get(HttpMethod.GET);
+            route = read != null && read.kind() == Route.Kind.PROBE ? read : null;
+        }
         if (route != null) {
             return new Match(route, parameters);
         }

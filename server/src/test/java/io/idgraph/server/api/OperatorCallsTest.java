@@ -23,6 +23,17 @@ class OperatorCallsTest {
     }
 
     @Test
+    void aBalancersProbeMayUseOptionsAndParametersOfItsOwn() {
+        for (String path : new String[] {"/readyz", "/healthz"}) {
+            assertThat(cluster.client(null).send("OPTIONS", path, "").status()).isEqualTo(200);
+            assertThat(cluster.client(null).get(path + "?from=balancer").status())
+                    .isEqualTo(200);
+        }
+        admin.get("/readyz?caught-up=true").fails(400, "malformed");
+        admin.send("OPTIONS", "/v1/cluster", "").fails(405, "method_not_allowed");
+    }
+
+    @Test
     void aHeadRequestGetsTheStatusWithoutABody() {
         for (String path : new String[] {"/readyz", "/healthz", "/metrics"}) {
             TestClient.Reply reply = cluster.admin().send("HEAD", path, "");
