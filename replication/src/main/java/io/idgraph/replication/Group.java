@@ -43,6 +43,9 @@ public interface Group {
     /** Completes once this leader has applied every entry committed before the call. Waiting calls share a round. */
     CompletableFuture<Void> readBarrier();
 
+    /** The same without the round, and so without proof. A {@link TermSurvey} makes up for that. */
+    CompletableFuture<LeaderClaim> claim();
+
     /**
      * An upper bound on how long ago this replica had applied everything then committed, or {@code Long.MAX_VALUE} if
      * it cannot tell. Holds through pauses and late messages.

@@ -22,6 +22,9 @@ public interface Replicas {
     /** The same, for every group, in order of ID. */
     Collection<Group> groups();
 
+    /** Sends its questions at once. This node need not have replicas of the groups. */
+    TermSurvey surveyTerms(List<TermSurvey.Subject> subjects);
+
     /**
      * Starts a new group's replica. Does nothing unless {@link #self} is a founder and has never held the group, so it
      * is safe to repeat, and an empty disk never founds a group twice. It serves once all founders have

@@ -1,16 +1,15 @@
 package io.idgraph.cluster.api;
 
 import io.idgraph.graph.query.LookupBatch;
+import org.jspecify.annotations.Nullable;
 
-/** Tries one tenant's lookups with a least position on this node's tables. Any thread may call it, and it never waits. */
+/** Tries one tenant's lookups on this node's tables. Any thread may call it, and it never waits. */
 public interface LocalReader {
-    int UNKNOWN_LOOP = -1;
-
     /** What it does not answer must go to {@link IdentityService#resolve}, which also prepares for the next. */
     LocalOutcome lookUp(LookupBatch batch, long atLeast);
 
-    /** The index, within its node, of the loop that seemed to lead the tenant's home at the last default lookup. */
-    default int homeLoop() {
-        return UNKNOWN_LOOP;
+    /** For a default lookup of these identifiers. Null if the tables here are unlikely to answer it. */
+    default ReadBarrier.@Nullable Ticket join(ReadBarrier barrier, LookupBatch batch) {
+        return null;
     }
 }

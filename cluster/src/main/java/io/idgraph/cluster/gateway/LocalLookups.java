@@ -7,6 +7,7 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Publication;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
@@ -54,9 +55,33 @@ final class LocalLookups {
     /** From any replica of a whole tenant's home that is far enough and fresh enough. */
     LocalOutcome inHome(LookupBatch batch, long atLeast, long nowMillis) {
         ReadWindow window = homeWindow;
-        if (window == null
-                || window.freshAt() < nowMillis - TenantReplica.STALE_MILLIS_MAX
-                || !(window.state() instanceof ReadWindow.Whole home)) {
+        if (window == null || window.freshAt() < nowMillis - TenantReplica.STALE_MILLIS_MAX) {
+            return LocalOutcome.ELSEWHERE;
+        }
+        return inWindow(window, batch, atLeast);
+    }
+
+    /** Null unless a replica here seems to lead a whole tenant's home. */
+    @Nullable
+    ReadWindow ledHome() {
+        ReadWindow window = homeWindow;
+        return window != null && window.seemsLed() && window.state() instanceof ReadWindow.Whole ? window : null;
+    }
+
+    /** Whether the identifiers' lookup entries were on this node at that publication. */
+    boolean hasSlicesFor(LookupBatch batch, Publication known) {
+        boolean has = known.hasLookupTable();
+        for (int place = 0; has && place < batch.count(); place++) {
+            has = sliceWindows.containsKey(known.view()
+                    .placement()
+                    .shardOfKey(batch.keyOf(place, hasher).key()));
+        }
+        return has;
+    }
+
+    /** The caller answers for the window's freshness. */
+    LocalOutcome inWindow(ReadWindow window, LookupBatch batch, long atLeast) {
+        if (!(window.state() instanceof ReadWindow.Whole home)) {
             return LocalOutcome.ELSEWHERE;
         }
         if (home.position() < atLeast) {

@@ -23,6 +23,7 @@ final class Readers {
             Shards shards,
             ViewRenewals renewals,
             RoundPace pace,
+            ReadRounds rounds,
             WindowKeeper keeper,
             Directory directory,
             LookupBatch loopsBatch) {}
@@ -38,13 +39,15 @@ final class Readers {
             HomeRouter router,
             SliceQuestions questions,
             Shards shards) {
+        var pace = new RoundPace(loop, beat);
         context = new Context(
                 loop,
                 router,
                 questions,
                 shards,
                 new ViewRenewals(loop, calls, directory, router),
-                new RoundPace(loop, beat),
+                pace,
+                new ReadRounds(loop, calls, directory, shards, pace),
                 new WindowKeeper(loop),
                 directory,
                 new LookupBatch());

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.read.ViewReply;
 import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.state.Publication;
@@ -8,9 +9,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
-import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * and few are open at once, so a slow home or a flood of reads makes the questions longer and not more.
  */
 final class SharedViews {
-    /** More would cost the home's leader more than an early view is worth. */
-    private static final int KEYS_MAX = 4_096;
-
     /** With one, a read would wait for the slow answer before its own as well. */
     private static final int OPEN_MAX = 2;
 
@@ -54,7 +50,7 @@ final class SharedViews {
         Question question = line.join();
         question.position = Math.max(question.position, position);
         int first = question.keys.size();
-        if (identifierKeys == null || first + identifierKeys.length > KEYS_MAX) {
+        if (identifierKeys == null || first + identifierKeys.length > ViewReply.KEYS_MAX) {
             question.mayBeEarly = false;
         } else {
             question.keys.addElements(first, identifierKeys);
@@ -63,33 +59,25 @@ final class SharedViews {
         return question.reply.thenApply(reply -> reply.pointFor(position, first, end));
     }
 
-    static void writeKeys(long[] keys, ByteWriter out) {
-        out.varint(keys.length);
-        for (long key : keys) {
-            out.i64(key);
-        }
-    }
-
-    private CompletableFuture<Reply> ask(Question question) {
+    private CompletableFuture<ViewReply> ask(Question question) {
         Publication known = views.furthest();
         HomeRouter.Body body = (out, _) -> out.zigzag(question.position)
                 .zigzag(Publication.placedEpochOf(known))
-                .optional(question.mayBeEarly ? question.keys.toLongArray() : null, SharedViews::writeKeys);
+                .optional(question.mayBeEarly ? question.keys.toLongArray() : null, ViewReply::writeKeys);
         boolean isForNewest = question.position == IdentityService.LATEST;
         long deadline = context.loop().millis() + (isForNewest ? NEWEST_MILLIS_MAX : POSITION_MILLIS_MAX);
-        CompletableFuture<Reply> reply = context.router()
+        CompletableFuture<ViewReply> reply = context.router()
                 .toLeaderFirst(tenant, Method.VIEW, body, question.position, deadline)
                 .thenApply(in -> read(in, known));
-        return isForNewest ? reply : reply.exceptionally(_ -> new Reply(null, new BitSet()));
+        return isForNewest ? reply : reply.exceptionally(_ -> ViewReply.none());
     }
 
-    private Reply read(ByteReader in, @Nullable Publication known) {
-        Publication forAll = in.optional(view -> Publication.read(view, known));
-        Publication early = in.optional(view -> Publication.read(view, known));
-        if (forAll != null) {
-            views.add(forAll);
+    private ViewReply read(ByteReader in, @Nullable Publication known) {
+        ViewReply reply = ViewReply.read(in, known);
+        if (reply.forAll() != null) {
+            views.add(reply.forAll());
         }
-        return new Reply(early != null ? early : forAll, BitSet.valueOf(in.blob()));
+        return reply;
     }
 
     /** A question that has left is too old for a default read, and lacks any new read's keys. */
@@ -119,7 +107,7 @@ final class SharedViews {
 
         private void send(Question question) {
             next = null;
-            CompletableFuture<Reply> reply = ask(question);
+            CompletableFuture<ViewReply> reply = ask(question);
             Futures.forward(reply, question.reply);
             Futures.whenDone(reply, (_, _) -> {
                 open--;
@@ -130,21 +118,9 @@ final class SharedViews {
 
     private static final class Question {
         final LongArrayList keys = new LongArrayList();
-        final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        final CompletableFuture<ViewReply> reply = new CompletableFuture<>();
         long position = IdentityService.LATEST;
         boolean mayBeEarly = true;
         boolean isDue;
-    }
-
-    private record Reply(@Nullable Publication view, BitSet affected) {
-        @Nullable
-        ReadPoint pointFor(long position, int firstKey, int endKey) {
-            int nextAffected = affected.nextSetBit(firstKey);
-            if (view == null || view.position() < position || (nextAffected >= 0 && nextAffected < endKey)) {
-                return null;
-            }
-            // A client would pass a higher position on, to slices that lack it too.
-            return position == IdentityService.LATEST ? ReadPoint.awaiting(view) : new ReadPoint(view, position, true);
-        }
     }
 }

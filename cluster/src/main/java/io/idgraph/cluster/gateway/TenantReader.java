@@ -4,12 +4,16 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.ReadBarrier;
+import io.idgraph.cluster.read.ViewReply;
 import io.idgraph.cluster.route.HomeRouter;
+import io.idgraph.cluster.shard.ReadWindow;
 import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.CounterJump;
 import io.idgraph.cluster.state.Publication;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
@@ -17,7 +21,6 @@ import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
-import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -51,7 +54,8 @@ final class TenantReader {
     private final SharedViews sharedViews;
     private final LocalLookups local;
     private final AtomicInteger unreportedLookups = new AtomicInteger();
-    private volatile int homeLoop = LocalReader.UNKNOWN_LOOP;
+    private volatile boolean hasRounds;
+    private volatile ReadRounds.@Nullable Home likelyHome;
 
     /** Of the {@link WindowKeeper}, unless a lookup comes. */
     private int visitsLeft;
@@ -86,29 +90,78 @@ final class TenantReader {
         return new LocalReader() {
             @Override
             public LocalOutcome lookUp(LookupBatch batch, long atLeast) {
-                LocalOutcome outcome = throughWindows(batch, atLeast);
-                if (outcome != LocalOutcome.ANSWERED) {
-                    return outcome;
-                }
-                unreportedLookups.incrementAndGet();
-                return CounterJump.eraOf(batch.asOf()) > lastEra ? LocalOutcome.ELSEWHERE : outcome;
+                return counted(throughWindows(batch, atLeast), batch, lastEra);
             }
 
             @Override
-            public int homeLoop() {
-                return homeLoop;
+            public ReadBarrier.@Nullable Ticket join(ReadBarrier barrier, LookupBatch batch) {
+                Publication spread = views.furthest();
+                return spread == null ? joinWhole(barrier, lastEra) : joinSpread(barrier, batch, spread, lastEra);
             }
         };
+    }
+
+    private ReadBarrier.@Nullable Ticket joinWhole(ReadBarrier barrier, long lastEra) {
+        ReadWindow window = local.ledHome();
+        if (window == null) {
+            return null;
+        }
+        LocalReader proven = (batch, atLeast) -> counted(local.inWindow(window, batch, atLeast), batch, lastEra);
+        ReadRounds rounds = context.rounds().having(window);
+        return barrier.add(
+                window.loop(),
+                () -> (hasRounds ? rounds.untilLatest(window) : window.untilLatest()).thenApply(_ -> proven));
+    }
+
+    private ReadBarrier.@Nullable Ticket joinSpread(
+            ReadBarrier barrier, LookupBatch joining, Publication known, long lastEra) {
+        ReadRounds.Home home = likelyHome;
+        if (home == null || !local.hasSlicesFor(joining, known)) {
+            return null;
+        }
+        long[] identifierKeys = joining.identifierKeys(keys);
+        Function<@Nullable ReadPoint, @Nullable LocalReader> proven = point -> point == null
+                ? null
+                : (batch, atLeast) -> counted(local.inSlices(batch, point.atLeast(atLeast)), batch, lastEra);
+        if (!hasRounds) {
+            return barrier.add(
+                    loop,
+                    () -> sharedViews
+                            .fetch(IdentityService.LATEST, identifierKeys)
+                            .thenApply(proven));
+        }
+        ReadRounds rounds = context.rounds().asking(home.leader());
+        return barrier.add(
+                rounds.loop(),
+                () -> rounds.newestPoint(home, known, identifierKeys).thenApply(proven));
+    }
+
+    /** So that the next default lookups can share a barrier, and be answered off the loop. */
+    private void prepareForBarriers() {
+        hasRounds = Feature.TERM_SURVEYS.isOnAt(context.directory().level());
+        String leader = views.furthest() == null ? null : router.likelyLeader(tenant);
+        likelyHome = leader == null ? null : new ReadRounds.Home(router.lastKnown(tenant), leader);
+    }
+
+    private LocalOutcome counted(LocalOutcome outcome, LookupBatch batch, long lastEra) {
+        if (outcome != LocalOutcome.ANSWERED) {
+            return outcome;
+        }
+        unreportedLookups.incrementAndGet();
+        return CounterJump.eraOf(batch.asOf()) > lastEra ? LocalOutcome.ELSEWHERE : outcome;
     }
 
     /** A lookup without members. It is done on return if it has a least position and this node has the answer. */
     CompletableFuture<Resolution> lookUp(List<Identifier> identifiers, long atLeast, long deadline) {
         if (atLeast == IdentityService.LATEST) {
-            String leader = router.likelyLeader(tenant);
-            homeLoop = leader == null ? LocalReader.UNKNOWN_LOOP : LoopIds.indexOf(leader);
-            return views.furthest() == null
-                    ? lookUpWhole(identifiers, deadline)
-                    : lookUpAfterRound(identifiers, atLeast, deadline);
+            keepWindowsOpen();
+            if (views.furthest() == null) {
+                openWindows();
+            }
+            return (views.furthest() == null
+                            ? lookUpWhole(identifiers, deadline)
+                            : lookUpAfterRound(identifiers, atLeast, deadline))
+                    .whenComplete((_, _) -> prepareForBarriers());
         }
         return lookUpOnLoop(identifiers, atLeast, deadline, 0);
     }
@@ -245,6 +298,7 @@ final class TenantReader {
             return false;
         }
         openWindows();
+        prepareForBarriers();
         return true;
     }
 
@@ -303,7 +357,7 @@ final class TenantReader {
         long[] asked = known == null || atLeast == IdentityService.LATEST ? null : query.identifierKeys(keys);
         HomeRouter.Body body = (out, _) -> {
             out.zigzag(atLeast).zigzag(Publication.placedEpochOf(known));
-            query.writeTo(out.optional(asked, SharedViews::writeKeys));
+            query.writeTo(out.optional(asked, ViewReply::writeKeys));
         };
         return router.call(tenant, Method.READ, body, atLeast, !query.canBeLong(), deadline)
                 .thenCompose(reply -> {

@@ -20,7 +20,10 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.state.Home;
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.LeaderClaim;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -28,6 +31,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -36,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the start of every read: picks the position it is for, and answers it outright for a whole tenant. */
 public final class HomeReads {
+    /** How long the other tenants of a call for views wait for one that has epochs to begin. */
+    private static final long VIEWS_PATIENCE_MILLIS = 3;
 
     private final LeaderContext context;
     private final Shards shards;
@@ -53,6 +59,7 @@ public final class HomeReads {
         calls.serve(Method.DESCRIBE_TENANT, (_, in) -> describe(in));
         calls.serve(Method.READ, (_, in) -> read(in));
         calls.serve(Method.VIEW, (_, in) -> view(in));
+        calls.serve(Method.CLAIM_VIEWS, (_, in) -> claimViews(in));
         calls.serve(Method.READ_EXCLUSIVELY, (_, in) -> readExclusively(Address.read(in), Query.read(in)));
         calls.serve(Method.OPEN_EXPORT, (_, in) -> openExport(Address.read(in)));
     }
@@ -111,6 +118,37 @@ public final class HomeReads {
         return shard.group()
                 .readBarrier()
                 .thenCompose(_ -> newestView(shard, shard.knownTenant(address.tenant()), question));
+    }
+
+    /** The newest views of many tenants, each after its shard's {@link LeaderClaim}, which the caller must confirm. */
+    private CompletableFuture<ByteWriter> claimViews(ByteReader in) {
+        List<CompletableFuture<ByteWriter>> views = in.list(
+                item -> claimView(Address.read(item), new ViewQuestion(item.zigzag(), readKeys(item), new BitSet())));
+        CompletableFuture<Void> due = CompletableFuture.allOf(views.toArray(CompletableFuture[]::new));
+        if (!due.isDone()) {
+            Loop.Timer patience = context.loop().schedule(VIEWS_PATIENCE_MILLIS, () -> due.complete(null));
+            Futures.whenDone(due, (_, _) -> patience.cancel());
+        }
+        return due.handle((_, _) -> {
+            var reply = new ByteWriter();
+            for (CompletableFuture<ByteWriter> view : views) {
+                reply.optional(
+                        view.state() == Future.State.SUCCESS ? view.resultNow() : null,
+                        (bytes, out) -> out.raw(bytes.array(), 0, bytes.size()));
+            }
+            return reply;
+        });
+    }
+
+    private CompletableFuture<ByteWriter> claimView(Address address, ViewQuestion question) {
+        return Futures.attempt(() -> {
+            Shard shard = shards.leader(address.shard());
+            return shard.group()
+                    .claim()
+                    .thenCompose(claim -> newestView(shard, shard.knownTenant(address.tenant()), question)
+                            .thenApply(
+                                    view -> new ByteWriter().add(claim::writeTo).raw(view.array(), 0, view.size())));
+        });
     }
 
     /** A committed epoch may yet prove void, so even an early view waits until each has begun. */

@@ -7,8 +7,11 @@ import io.idgraph.graph.slice.OverwrittenLookups;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +52,49 @@ public final class ReadWindow {
     public record Prior(long position, SliceEpochs epochs, OverwrittenLookups entries, long shownUntil) {}
 
     private final Loop loop;
+    private final Shard shard;
+    private final TenantReplica tenant;
     private volatile @Nullable State state;
     private volatile long freshAt = Long.MIN_VALUE;
     private boolean isOpen;
     private long lastPriorAt = Long.MIN_VALUE / 2;
 
-    ReadWindow(Loop loop) {
+    ReadWindow(Loop loop, Shard shard, TenantReplica tenant) {
         this.loop = loop;
+        this.shard = shard;
+        this.tenant = tenant;
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    /** Only a hint. */
+    public boolean seemsLed() {
+        return shard.seemsLed();
+    }
+
+    public int shard() {
+        return shard.id();
+    }
+
+    /**
+     * On its loop. Completes once any later {@link #state} has all that was committed before the call, and fails unless the
+     * replica leads.
+     */
+    public CompletableFuture<Void> untilLatest() {
+        return GroupCalls.requireLeader(shard.isRunning() ? shard.group() : null)
+                .readBarrier()
+                .thenCompose(_ -> untilCaughtUp());
+    }
+
+    /** The same for all that its shard has applied. A follower may have run that already, and shown it to a reader. */
+    public CompletableFuture<Void> untilCaughtUp() {
+        return tenant.untilCaughtUp().thenRun(() -> {
+            if (!tenant.equals(shard.tenant(tenant.ref().id())) || !tenant.publish()) {
+                throw ServiceException.tryOtherNode();
+            }
+        });
     }
 
     /** Null while the replica may not be read. */

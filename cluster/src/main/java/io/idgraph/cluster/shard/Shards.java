@@ -1,10 +1,12 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.replication.Replicas;
+import io.idgraph.replication.TermSurvey;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -24,6 +26,7 @@ public final class Shards {
     private final Map<Integer, Map<Integer, FailedCommand>> failedByShard = new HashMap<>();
     private final TenantSizes sizes = new TenantSizes();
     private IntPredicate mayAnswer = _ -> false;
+    private @Nullable Replicas replicas;
     private BiConsumer<Shard, Boolean> onLeadership = (_, _) -> {};
     private Runnable onClosed = () -> {};
     private long windowsBorrowed;
@@ -39,6 +42,7 @@ public final class Shards {
     }
 
     public void start(Replicas replicas, BiConsumer<Shard, Boolean> leadershipListener) {
+        this.replicas = replicas;
         mayAnswer = id -> replicas.group(id) != null;
         onLeadership = leadershipListener;
     }
@@ -98,6 +102,14 @@ public final class Shards {
                 }
             });
         }
+    }
+
+    public Siblings siblings() {
+        return siblings;
+    }
+
+    public TermSurvey surveyTerms(List<TermSurvey.Subject> subjects) {
+        return Objects.requireNonNull(replicas).surveyTerms(subjects);
     }
 
     public Collection<Shard> all() {

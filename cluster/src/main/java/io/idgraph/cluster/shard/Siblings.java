@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** What the loops of one node know of each other: they share its memory, and read each other's replicas. Any thread may call it. */
 public final class Siblings {
     private final SparePages pages = new SparePages();
     private final Map<Integer, List<Shards>> holdersByShard = new ConcurrentHashMap<>();
+    private final Map<Class<?>, Object> byKind = new ConcurrentHashMap<>();
     private final AtomicLong blockBytes = new AtomicLong();
     private final Map<String, Footprint> held = new HashMap<>();
     private final Map<String, Integer> replicas = new HashMap<>();
@@ -28,6 +30,11 @@ public final class Siblings {
 
     public SparePages pages() {
         return pages;
+    }
+
+    /** The node's one object of a kind, for the packages above this one. */
+    public <T> T shared(Class<T> kind, Supplier<T> first) {
+        return kind.cast(byKind.computeIfAbsent(kind, _ -> first.get()));
     }
 
     /** The memory that is promised to blocks under way. */

@@ -17,6 +17,10 @@ public record ReadPoint(Publication publication, long position, boolean waits) {
         return new ReadPoint(publication, publication.position(), true);
     }
 
+    public ReadPoint atLeast(long least) {
+        return least <= position ? this : new ReadPoint(publication, least, waits);
+    }
+
     public View view() {
         return publication.view();
     }

@@ -12,6 +12,7 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileRecord;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.SharedRead;
 import io.idgraph.graph.table.SharedRead.Result;
 import io.idgraph.wire.ByteReader;
@@ -93,6 +94,17 @@ public final class LookupBatch {
             }
         }
         return Result.ABSENT;
+    }
+
+    /** Their keys in the index. */
+    public long[] identifierKeys(Keys keys) {
+        long[] found = new long[count];
+        for (int place = 0; place < count; place++) {
+            int start = (int) rows[COLUMNS * place + START];
+            found[place] =
+                    keys.identifier(identifiers.array(), start, PackedIdentifier.length(identifiers.array(), start));
+        }
+        return found;
     }
 
     public LookupKey keyOf(int place, LookupHasher hasher) {

@@ -25,6 +25,9 @@ import io.idgraph.replication.model.Message.Refused;
 import io.idgraph.replication.model.Message.Reopening;
 import io.idgraph.replication.model.Message.Stamp;
 import io.idgraph.replication.model.Message.TakeOver;
+import io.idgraph.replication.model.Message.Term;
+import io.idgraph.replication.model.Message.Terms;
+import io.idgraph.replication.model.Message.TermsRequest;
 import io.idgraph.replication.model.Message.Vote;
 import io.idgraph.replication.model.Message.VoteRequest;
 import io.idgraph.replication.model.Message.Word;
@@ -64,7 +67,9 @@ public record Envelope(int group, Run run, Message message) {
         PLEDGE,
         PROGRESS,
         WORD_REQUEST,
-        WORD
+        WORD,
+        TERMS_REQUEST,
+        TERMS
     }
 
     public Parcel encode() {
@@ -125,6 +130,16 @@ public record Envelope(int group, Run run, Message message) {
             case WordRequest m ->
                 out.constant(Kind.WORD_REQUEST).i64(m.nonce()).list(m.voters(), (voter, item) -> item.string(voter));
             case Word m -> out.constant(Kind.WORD).i64(m.nonce()).i64(m.value());
+            case TermsRequest m ->
+                out.constant(Kind.TERMS_REQUEST).i64(m.survey()).list(m.groups(), (id, item) -> item.varint(id));
+            case Terms m ->
+                out.constant(Kind.TERMS)
+                        .i64(m.survey())
+                        .list(
+                                m.terms(),
+                                (term, item) -> item.varint(term.group())
+                                        .varint(term.term())
+                                        .varint(term.commitIndex()));
             case Progress _ -> out.constant(Kind.PROGRESS);
             case Recall m -> m.run().write(out.constant(Kind.RECALL));
             case Recalled m -> m.run().write(out.constant(Kind.RECALLED));
@@ -187,6 +202,9 @@ public record Envelope(int group, Run run, Message message) {
             case PLEDGE -> new Pledge(in.smallVarint(), in.bool(), in.i64());
             case WORD_REQUEST -> new WordRequest(in.i64(), in.list(ByteReader::string));
             case WORD -> new Word(in.i64(), in.i64());
+            case TERMS_REQUEST -> new TermsRequest(in.i64(), in.list(ByteReader::smallVarint));
+            case TERMS ->
+                new Terms(in.i64(), in.list(item -> new Term(item.smallVarint(), item.smallVarint(), index(item))));
             case PROGRESS -> new Progress();
             case RECALL -> new Recall(Run.Point.read(in));
             case RECALLED -> new Recalled(Run.Point.read(in));

@@ -129,6 +129,14 @@ public sealed interface Message {
     /** The sender's disk has seen that run, or it has given up its proof. */
     record Recalled(Run.Point run) implements Message {}
 
+    /** For a {@link io.idgraph.replication.TermSurvey}. It concerns these groups, and not its envelope's. Since level 3. */
+    record TermsRequest(long survey, List<Integer> groups) implements Message {}
+
+    /** The answer, sent without waiting for the disk. It leaves out the groups in which the sender runs no Raft. */
+    record Terms(long survey, List<Term> terms) implements Message {}
+
+    record Term(int group, int term, long commitIndex) {}
+
     /** Asks a replica that need not lead for its next entries, if its log reaches the target. */
     record Pull(EntryId target, long afterIndex) implements Message {}
 

@@ -65,7 +65,10 @@ public record NodeContext(
         Parcel bytes = new Envelope(group, store.run(), message).encode();
         if (message instanceof Message.Append || message instanceof Message.Appended) {
             platform.beat().send(node, Network.Lane.REPLICATION, bytes);
-        } else if (message instanceof Message.Probe || message instanceof Message.ProbeAck) {
+        } else if (message instanceof Message.Probe
+                || message instanceof Message.ProbeAck
+                || message instanceof Message.TermsRequest
+                || message instanceof Message.Terms) {
             platform.network().sendExpress(node, Network.Lane.REPLICATION, bytes.toBytes());
         } else {
             platform.network().send(node, Network.Lane.REPLICATION, bytes);

@@ -1,6 +1,7 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.platform.Loop;
+import io.idgraph.replication.LeaderClaim;
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.replication.log.Confirmations;
 import io.idgraph.replication.log.GroupStore;
@@ -118,6 +119,22 @@ final class ReadIndex {
         return reader;
     }
 
+    CompletableFuture<LeaderClaim> claim() {
+        var claim = new LeaderClaim(
+                store.id(),
+                context.self(),
+                term,
+                store.commitIndex(),
+                store.members().voters());
+        long index = indexToApply();
+        if (index <= applier.appliedIndex()) {
+            return CompletableFuture.completedFuture(claim);
+        }
+        var applied = new CompletableFuture<Void>();
+        unapplied.add(new Round(0, Stamp.NONE, index, Map.of(), List.of(applied)));
+        return applied.thenApply(_ -> claim);
+    }
+
     void acknowledged(String node, ProbeAck ack) {
         follower(node).heard(ack, context.now());
         if (!unproven.isEmpty()
@@ -168,12 +185,15 @@ final class ReadIndex {
         advance();
     }
 
-    private void begin(Map<Follower, Stamp> stamps) {
-        // Until an entry of its own term commits, a leader does not know how far its predecessors got.
-        long commitIndex = store.log().idAt(store.commitIndex()).term() == term
+    /** Until an entry of its own term commits, a leader does not know how far its predecessors got. */
+    private long indexToApply() {
+        return store.log().idAt(store.commitIndex()).term() == term
                 ? Confirmations.decidedIndex(store)
                 : store.log().lastIndex();
-        unproven.add(new Round(++lastRound, freshness.stamp(), commitIndex, stamps, waitingReaders));
+    }
+
+    private void begin(Map<Follower, Stamp> stamps) {
+        unproven.add(new Round(++lastRound, freshness.stamp(), indexToApply(), stamps, waitingReaders));
         lastRoundReaders = waitingReaders.size();
         lastRoundMillis = context.now();
         waitingReaders = new ArrayList<>();

@@ -95,6 +95,11 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         return raft != null && applier.appliedIndex() >= Math.max(1, answerFromIndex);
     }
 
+    /** Null whenever it would answer no probe. */
+    Message.@Nullable Term term() {
+        return raft == null || isReopening() ? null : new Message.Term(store.id(), store.term(), store.commitIndex());
+    }
+
     void found(Membership founders) {
         store.found(founders, context.store().trustInNewGroups());
         start();
@@ -221,7 +226,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             case Message.Reopening _ -> admission.heardOfReopening(from);
             case Message.PledgeRequest m -> admission.pledge(from, m);
             case Message.Pledge m -> rescue.pledged(from, m);
-            case Message.Progress _, Message.Recall _, Message.Recalled _ -> {} // These concern the whole node.
+            // These concern the whole node.
+            case Message.Progress _, Message.Recall _, Message.Recalled _, Message.TermsRequest _, Message.Terms _ -> {}
             case Message.Pull m -> LogCopy.serve(context, store, this, from, m);
             case Message.Pulled m -> admission.pulled(from, m);
             case Message.FetchCheckpoint m -> checkpoints.serve(from, m);

@@ -1,6 +1,7 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.Group;
+import io.idgraph.replication.LeaderClaim;
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
@@ -89,6 +90,14 @@ final class ReplicaGroup implements Group {
         return leadership == null
                 ? CompletableFuture.failedFuture(new NotLeaderException())
                 : leadership.rounds().readBarrier();
+    }
+
+    @Override
+    public CompletableFuture<LeaderClaim> claim() {
+        Leadership leadership = replica.openLeadership();
+        return leadership == null
+                ? CompletableFuture.failedFuture(new NotLeaderException())
+                : leadership.rounds().claim();
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.idgraph.replication.Replicas.StateMachineFactory;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.Restart;
 import io.idgraph.replication.Stall;
+import io.idgraph.replication.TermSurvey;
 import io.idgraph.replication.checkpoint.CheckpointFiles;
 import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.FileCheck;
@@ -45,6 +46,7 @@ public final class ReplicaHost implements Replicas {
     private final Map<Integer, Replica> replicas = new TreeMap<>();
     private final RunCheck runCheck;
     private final Scrub scrub;
+    private final TermSurveys surveys;
     private @Nullable Member self;
     private boolean startsWithoutProof;
 
@@ -52,6 +54,10 @@ public final class ReplicaHost implements Replicas {
         this.context = new NodeContext(platform, settings, machines);
         this.store = context.store();
         this.scrub = new Scrub(store.io(), this::fileChecks);
+        this.surveys = new TermSurveys(context, id -> {
+            Replica replica = replicas.get(id);
+            return replica == null ? null : replica.term();
+        });
         this.runCheck = new RunCheck(context, () -> {
             self = new Member(context.self(), store.incarnation());
             all().forEach(Replica::proofLost);
@@ -118,6 +124,11 @@ public final class ReplicaHost implements Replicas {
                 .filter(Replica::mayAnswer)
                 .map(Replica::group)
                 .toList();
+    }
+
+    @Override
+    public TermSurvey surveyTerms(List<TermSurvey.Subject> subjects) {
+        return surveys.begin(subjects);
     }
 
     @Override
@@ -275,10 +286,19 @@ public final class ReplicaHost implements Replicas {
         }
         Message message = envelope.message();
         context.loop().nameTaskAfter(message);
+        surveys.heardFrom(from);
+        switch (message) {
+            case Message.TermsRequest m -> surveys.asked(from, envelope.group(), m);
+            case Message.Terms m -> surveys.answered(from, m);
+            default -> passToReplica(from, envelope.group(), message);
+        }
+    }
+
+    private void passToReplica(String from, int group, Message message) {
         boolean invites = message instanceof Message.Probe
                 || message instanceof Message.Call
                 || message instanceof Message.Reopening;
-        Replica replica = invites ? replica(envelope.group()) : replicas.get(envelope.group());
+        Replica replica = invites ? replica(group) : replicas.get(group);
         if (replica != null) {
             replica.receive(from, message);
         }

@@ -16,6 +16,7 @@ import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
+import io.idgraph.server.http.SingleLookups;
 import io.idgraph.server.intake.MalformedJsonException;
 import io.idgraph.server.intake.RequestTooLargeException;
 import io.netty.handler.codec.http.HttpMethod;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,8 @@ public final class Api implements Application {
     private final Metrics metrics;
     private final NodeHealth health;
     private final ReadShares readShares = new ReadShares();
-    private final ThreadLocal<LocalLookup.Workbench> workbenches;
+    private final ThreadLocal<LookupWorkbench> workbenches;
+    private final LookupCalls lookupCalls;
 
     /**
      * What the API serves.
@@ -73,10 +76,12 @@ public final class Api implements Application {
                 health,
                 writes,
                 () -> backend.administration().level());
+        workbenches = ThreadLocal.withInitial(() -> new LookupWorkbench(tenants, metrics));
+        lookupCalls = new LookupCalls(tenants, new LongParses(), new TableReads(tenants, workbenches));
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
                         new MultiTenantEventCalls(tenants, intake).routes(),
-                        new LookupCalls(tenants, new LongParses()).routes(),
+                        lookupCalls.routes(),
                         new ProfileCalls(tenants).routes(),
                         new SubjectCalls(tenants).routes(),
                         new RecoveryCalls(tenants).routes(),
@@ -92,7 +97,6 @@ public final class Api implements Application {
                         StaticFiles.routes())
                 .flatMap(List::stream)
                 .toList();
-        workbenches = ThreadLocal.withInitial(() -> new LocalLookup.Workbench(tenants, metrics));
         router = new Router(routes);
         queryCheck = new QueryCheck(routes);
         rehearse();
@@ -138,16 +142,27 @@ public final class Api implements Application {
         try {
             Router.Match match = router.match(request.method(), request.path());
             Route route = match.route();
-            if (!route.path().endsWith(LookupCalls.PATH_END)) {
+            if (route.isGet() || !route.path().endsWith(LookupCalls.PATH_END)) {
                 return null;
             }
             request.setLabel(route.path());
             Call call = allow(match, request, caller);
             check(route, call);
-            return MeantTenant.isStatedBy(call) ? null : new LocalLookup(call, route, workbenches.get());
+            return MeantTenant.isStatedBy(call) ? null : new LocalBatch(call, workbenches.get());
         } catch (HttpError refused) {
             return null;
         }
+    }
+
+    @Override
+    public @Nullable SingleLookups singleLookups(Request request) {
+        Caller caller = request.pathEndsWith(LookupCalls.PATH_END) ? authenticator.recognise(request) : null;
+        if (caller == null || !Access.RESOLVE.allows(caller.scope())) {
+            return null;
+        }
+        BooleanSupplier keyStands = authenticator.watch(request);
+        return new ConnectionLookups(
+                request, caller, () -> keyStands.getAsBoolean() && !health.isCutOff(), workbenches.get(), lookupCalls);
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import javax.crypto.Mac;
@@ -95,13 +96,21 @@ final class Authenticator {
     @Nullable
     Caller recognise(Request request) {
         LastKey last = request.ofConnection(LAST_KEY).get();
-        boolean stands = last != null
-                && last.header != null
-                && last.header.equals(request.authorization())
-                && (last.entry == null
-                        ? adminKeys.contains(last.hash)
-                        : last.entry.equals(administration.cachedKey(last.hash)));
-        return last != null && stands ? last.caller : null;
+        return last != null && last.header != null && last.header.equals(request.authorization()) && stands(last)
+                ? last.caller
+                : null;
+    }
+
+    /** For a request whose caller has just been recognised. Tells, whenever asked, whether that key still stands. */
+    BooleanSupplier watch(Request request) {
+        LastKey last = request.ofConnection(LAST_KEY).get();
+        return () -> stands(last);
+    }
+
+    private boolean stands(LastKey last) {
+        return last.entry == null
+                ? adminKeys.contains(last.hash)
+                : last.entry.equals(administration.cachedKey(last.hash));
     }
 
     CompletableFuture<Caller> identify(@Nullable String key, Request request) {

@@ -1,6 +1,7 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
@@ -14,17 +15,26 @@ import io.idgraph.server.intake.MultiTenantLookupRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds identifiers' profiles. These are the calls that a {@link LocalLookup} has left. */
-record LookupCalls(Tenants tenants, LongParses longParses) {
+/** Finds identifiers' profiles. These are the calls that {@link ConnectionLookups} and {@link LocalBatch} have left. */
+record LookupCalls(Tenants tenants, LongParses longParses, TableReads tables) {
     /** Of these calls, and of no others. */
     static final String PATH_END = "/resolve";
 
+    static final String SINGLE_PATH = Route.TENANT + PATH_END;
+
     private static final int BODY_BYTES_MAX = 4 << 20;
+
+    /** What a single lookup has found, and not yet shown. */
+    record Found(TenantEntry tenant, Resolution resolution) {
+        Response answer(MonotonicReads floors) {
+            floors.raise(tenant, resolution.asOf());
+            return LookupResults.ofOne(resolution);
+        }
+    }
 
     List<Route> routes() {
         return List.of(
-                Route.get(Route.TENANT + PATH_END, Access.RESOLVE, tenants.withSpelling(this::resolveOne))
-                        .asQuick(),
+                Route.get(SINGLE_PATH, Access.RESOLVE, this::resolveOne).asQuick(),
                 Route.post(Route.TENANT + PATH_END, Access.RESOLVE, tenants.withSpelling(this::resolveMany))
                         .asQuick()
                         .withBodyUpTo(BODY_BYTES_MAX),
@@ -33,18 +43,46 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
                         .withBodyUpTo(BODY_BYTES_MAX));
     }
 
-    private CompletableFuture<Response> resolveOne(Call call, Tenant tenant) {
-        List<Identifier> wanted;
+    CompletableFuture<Found> findOne(Call call) {
+        return call.request()
+                .within(call.timeoutMillis(), tenants.readSpelt(call, call.tenant(), tenant -> findOne(call, tenant)));
+    }
+
+    private CompletableFuture<Response> resolveOne(Call call) {
+        MonotonicReads floors = tenants.floors().of(call);
+        return findOne(call).thenApply(found -> found.answer(floors));
+    }
+
+    private CompletableFuture<Found> findOne(Call call, Tenant tenant) {
+        List<Identifier> wanted = wantedBy(call, tenant);
+        MemberFilter members = tenants.allow(call, call.members());
+        long atLeast = call.atLeast();
+        IdentityService service = tenants.serviceFor(call);
+        return tenants.quotas()
+                .lookUp(
+                        call,
+                        tenant.entry(),
+                        wanted.size(),
+                        () -> tenants.floors()
+                                .of(call)
+                                .readWithoutRaising(
+                                        tenant.entry(),
+                                        atLeast,
+                                        least -> call.onLoop(
+                                                () -> service.resolve(tenant.entry(), wanted, members, least))))
+                .thenApply(found -> new Found(tenant.entry(), found));
+    }
+
+    private static List<Identifier> wantedBy(Call call, Tenant tenant) {
         try {
-            wanted = List.of(tenant.identifier(call, "identifier"));
+            return List.of(tenant.identifier(call, "identifier"));
         } catch (InvalidIdentifierException e) {
             if (e.flaw() != Flaw.PLACEHOLDER) {
                 throw e;
             }
             // A placeholder is well formed, and unknown at every position.
-            wanted = List.of();
+            return List.of();
         }
-        return resolve(call, tenant, wanted, call.members(), call.atLeast()).thenApply(LookupResults::ofOne);
     }
 
     private CompletableFuture<Response> resolveMany(Call call, Tenant tenant) {
@@ -66,14 +104,13 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
     private CompletableFuture<Response> resolveMixed(Call call) {
         RequestBody body = call.request().body();
         return new MultiTenantLookups(
-                        tenants, longParses, call, MultiTenantLookupRequest.parse(body.array(), body.length()))
+                        tenants, longParses, tables, call, MultiTenantLookupRequest.parse(body.array(), body.length()))
                 .answer();
     }
 
     private CompletableFuture<Resolution> resolve(
             Call call, Tenant tenant, List<Identifier> identifiers, MemberFilter asked, long atLeast) {
         MemberFilter members = tenants.allow(call, asked);
-        IdentityService service = tenants.serviceFor(call);
         return tenants.quotas()
                 .lookUp(
                         call,
@@ -84,8 +121,7 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
                                 .read(
                                         tenant.entry(),
                                         atLeast,
-                                        least -> call.onLoop(
-                                                () -> service.resolve(tenant.entry(), identifiers, members, least)),
+                                        least -> tables.resolve(call, tenant, identifiers, members, least),
                                         Resolution::asOf));
     }
 }

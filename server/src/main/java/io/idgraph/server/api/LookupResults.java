@@ -123,13 +123,27 @@ final class LookupResults {
         }
     }
 
-    /** The same as for a {@link Resolution}, with its body in {@code out}. */
-    static Response ofOne(LookupBatch found, ByteWriter out) {
-        return found.count() == 0 || !found.isKnown(0)
-                ? unknownIdentifier(found.asOf(), out)
-                : Response.of(
-                        HttpHeaderValues.APPLICATION_JSON,
-                        writePlain(found, 0, out).u8('\n'));
+    /** Gives the same answers as for a {@link Resolution}, each in the place of the last. */
+    static final class Single {
+        private final ByteWriter out;
+        private final Response known;
+        private final Response unknown;
+
+        Single(ByteWriter out) {
+            this.out = out;
+            known = Response.of(HttpHeaderValues.APPLICATION_JSON, out);
+            unknown = known.withStatus(HttpResponseStatus.NOT_FOUND);
+        }
+
+        Response of(LookupBatch found) {
+            out.resize(0);
+            if (found.count() == 0 || !found.isKnown(0)) {
+                writeUnknown(found.asOf(), out);
+                return unknown;
+            }
+            writePlain(found, 0, out).u8('\n');
+            return known;
+        }
     }
 
     /** For a lookup of one identifier, or of none in place of a placeholder. */
@@ -148,12 +162,13 @@ final class LookupResults {
     }
 
     static Response unknownIdentifier(long asOf) {
-        return unknownIdentifier(asOf, new ByteWriter(2 * USUAL_PROFILE_BYTES));
+        return Response.of(
+                        HttpHeaderValues.APPLICATION_JSON, writeUnknown(asOf, new ByteWriter(2 * USUAL_PROFILE_BYTES)))
+                .withStatus(HttpResponseStatus.NOT_FOUND);
     }
 
-    private static Response unknownIdentifier(long asOf, ByteWriter out) {
-        number(out.raw(UNKNOWN_IDENTIFIER).raw(AS_OF), asOf).u8('}').u8('\n');
-        return Response.of(HttpHeaderValues.APPLICATION_JSON, out).withStatus(HttpResponseStatus.NOT_FOUND);
+    private static ByteWriter writeUnknown(long asOf, ByteWriter out) {
+        return number(out.raw(UNKNOWN_IDENTIFIER).raw(AS_OF), asOf).u8('}').u8('\n');
     }
 
     /** {@code found} has a profile or null for each identifier asked that is not null. */

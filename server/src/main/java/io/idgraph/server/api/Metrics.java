@@ -33,6 +33,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's Prometheus metrics. Only the {@link TenantMetrics} name tenants. */
 public final class Metrics {
@@ -50,6 +51,27 @@ public final class Metrics {
     private final Counter[] localLookups;
 
     private record RouteStatus(String route, int status) {}
+
+    /** Spares one thread's requests of one route the search for their timers. */
+    final class RouteTimers {
+        private final String route;
+        private @Nullable Timer found;
+        private @Nullable Timer notFound;
+
+        private RouteTimers(String route) {
+            this.route = route;
+        }
+
+        void record(int status, long nanos) {
+            Timer timer = status == 200 ? found : status == 404 ? notFound : null;
+            if (timer == null) {
+                timer = timerOf(route, status);
+                found = status == 200 ? timer : found;
+                notFound = status == 404 ? timer : notFound;
+            }
+            timer.record(nanos, TimeUnit.NANOSECONDS);
+        }
+    }
 
     public Metrics() {
         this(
@@ -77,7 +99,7 @@ public final class Metrics {
                 .toArray(Counter[]::new);
         localLookups = Arrays.stream(LocalOutcome.values())
                 .map(outcome -> Counter.builder("idgraph.lookups.local")
-                        .description("Lookups with at_least that were tried straight on this node's tables")
+                        .description("Lookups that were tried straight on this node's tables")
                         .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
                         .register(registry))
                 .toArray(Counter[]::new);
@@ -167,7 +189,11 @@ public final class Metrics {
     }
 
     void answered(String route, int status, long nanos) {
-        requests.computeIfAbsent(new RouteStatus(route, status), this::newTimer).record(nanos, TimeUnit.NANOSECONDS);
+        timerOf(route, status).record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    RouteTimers timersOf(String route) {
+        return new RouteTimers(route);
     }
 
     void triedLocally(LocalOutcome outcome) {
@@ -215,6 +241,10 @@ public final class Metrics {
                                 .tag("reason", code)
                                 .register(registry))
                 .increment();
+    }
+
+    private Timer timerOf(String route, int status) {
+        return requests.computeIfAbsent(new RouteStatus(route, status), this::newTimer);
     }
 
     private Timer newTimer(RouteStatus key) {

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.server.http.Request;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -48,11 +49,15 @@ final class MonotonicReads {
 
         /** To be called on the request's thread. */
         MonotonicReads of(Call call) {
-            Attribute<MonotonicReads> kept = call.request().ofConnection(OF_CONNECTION);
+            return of(call.request());
+        }
+
+        MonotonicReads of(Request request) {
+            Attribute<MonotonicReads> kept = request.ofConnection(OF_CONNECTION);
             if (kept.get() == null) {
                 var floors = new MonotonicReads(this);
                 kept.set(floors);
-                call.request().onConnectionEnd(floors::end);
+                request.onConnectionEnd(floors::end);
             }
             return kept.get();
         }
@@ -84,11 +89,18 @@ final class MonotonicReads {
 
     <R> CompletableFuture<R> read(
             TenantEntry tenant, long atLeast, LongFunction<CompletableFuture<R>> read, ToLongFunction<R> asOf) {
+        return readWithoutRaising(tenant, atLeast, read).thenApply(found -> {
+            raise(tenant, asOf.applyAsLong(found));
+            return found;
+        });
+    }
+
+    /** For an answer that may have to wait for others. Its caller raises the floor as it goes out. */
+    <R> CompletableFuture<R> readWithoutRaising(
+            TenantEntry tenant, long atLeast, LongFunction<CompletableFuture<R>> read) {
         long least = atLeast == IdentityService.LATEST ? atLeast : Math.max(atLeast, floorOf(tenant));
-        return read.apply(least).whenComplete((found, thrown) -> {
-            if (thrown == null) {
-                raise(tenant, asOf.applyAsLong(found));
-            } else if (least > atLeast && Api.errorOf(thrown).status() == 409) {
+        return read.apply(least).whenComplete((_, thrown) -> {
+            if (thrown != null && least > atLeast && Api.errorOf(thrown).status() == 409) {
                 // The log has gone back. The client hears of that once, and must be able to go on.
                 forget(tenant);
             }

@@ -33,7 +33,7 @@ final class MultiTenantLookups {
     private static final String LATE = "no answer in time; send the lookup again";
 
     private final Tenants tenants;
-    private final IdentityService service;
+    private final TableReads tables;
     private final Call call;
     private final RequestBody body;
     private final MultiTenantLookupRequest request;
@@ -55,12 +55,13 @@ final class MultiTenantLookups {
     /** A tenant's lookups, with null for each invalid one, and the profiles of the others. */
     private record Reading(List<@Nullable Identifier> asked, Resolution found) {}
 
-    MultiTenantLookups(Tenants tenants, LongParses longParses, Call call, MultiTenantLookupRequest request) {
+    MultiTenantLookups(
+            Tenants tenants, LongParses longParses, TableReads tables, Call call, MultiTenantLookupRequest request) {
         this.longParses = longParses;
         floors = tenants.floors().of(call);
         this.tenants = tenants;
         this.call = call;
-        service = tenants.serviceFor(call);
+        this.tables = tables;
         body = call.request().body();
         this.request = request;
         lookups = request.lookups();
@@ -131,8 +132,7 @@ final class MultiTenantLookups {
                 tenant.entry(),
                 atLeast,
                 // A tenant's failure does not fail the call, so nothing further out would ask again.
-                least -> ReadShares.persistently(
-                        call, () -> call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, least))),
+                least -> ReadShares.persistently(call, () -> tables.resolve(call, tenant, identifiers, members, least)),
                 Resolution::asOf);
     }
 

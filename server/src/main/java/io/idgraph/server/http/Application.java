@@ -26,6 +26,11 @@ public interface Application {
         return null;
     }
 
+    /** Asked before both, for a GET without a body. Null unless it may be a lookup, with a key that its connection has shown before. */
+    default @Nullable SingleLookups singleLookups(Request request) {
+        return null;
+    }
+
     /** The answer for whatever was thrown. */
     Response failure(Throwable thrown);
 
@@ -71,11 +76,8 @@ public interface Application {
         @Nullable
         Response answer(byte[] body, int length);
 
-        /** Whether it is small enough, and its answer too, to wait where it is. */
-        boolean mayWait();
-
-        /** For a request that has none at once, and may wait. It never fails. Null sends the request on to {@link #admit}. */
-        CompletableFuture<@Nullable Response> answerLater();
+        /** Whether it got no answer only because it has to wait. It then goes to {@link #admit} on the same thread. */
+        boolean mustWait();
     }
 
     /** What a request asks for. */

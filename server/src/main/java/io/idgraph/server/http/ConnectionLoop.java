@@ -1,5 +1,7 @@
 package io.idgraph.server.http;
 
+import java.util.function.LongSupplier;
+
 /** Which of the node's loops serves a connection. Those that write are dealt out afresh, since a few may carry all the load. */
 final class ConnectionLoop {
     private final HttpThreads threads;
@@ -29,6 +31,10 @@ final class ConnectionLoop {
     /** Any thread. */
     long nanoTime() {
         return threads.clock.nanoTime();
+    }
+
+    LongSupplier clock() {
+        return threads.clock::nanoTime;
     }
 
     Standstills standstills() {

@@ -44,6 +44,11 @@ final class HeadReader {
         return null;
     }
 
+    /** Whether it has seen nothing of the next head. */
+    boolean isAtStart() {
+        return searched == 0;
+    }
+
     /** The next read starts a head. */
     void reset() {
         lineStart = 0;

@@ -89,6 +89,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     public void handlerRemoved(ChannelHandlerContext context) {
         worker.remove(this);
         input.drop();
+        straight.leaveThread();
         // A request being served keeps its memory until it ends, or hanging up would be a way around the budget.
         if (state != State.BUSY && exchange != null) {
             exchange.release(seat);
@@ -135,7 +136,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     void assumePipelining() {
-        isPipelining = true;
+        if (!isPipelining) {
+            isPipelining = true;
+        }
     }
 
     /** Any thread. A half-close looks the same. */
@@ -145,6 +148,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     boolean isEnding() {
         return endsWhenDrained || input.isHalfClosed();
+    }
+
+    boolean belongsOnLookupThread() {
+        return !worker.isForLookups() && straight.isUsual() && !isEnding() && channel.isActive();
     }
 
     /** Takes no further request until {@link #done}. */
@@ -221,7 +228,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         advance();
     }
 
-    private void advance() {
+    void advance() {
         if (advancing) {
             return;
         }
@@ -278,11 +285,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     /** A line break after a body is passed over, and begins no head. */
     private void awaitHead(ByteBuf bytes) {
-        if (bytes.isReadable() || straight.holdsHead()) {
-            deadline.awaitRestOfHead(worker.millis());
-        } else if (straight.isUsual() && !worker.equals(loop.forLookups()) && !isEnding() && channel.isActive()) {
+        boolean hasPart = bytes.isReadable() || straight.holdsHead();
+        if (straight.hasWaiting()) {
+            deadline.suspend();
+        } else if (belongsOnLookupThread() && (!hasPart || straight.hasJustAnswered())) {
             pause();
             moveTo(loop.forLookups(), () -> done(true));
+        } else if (hasPart) {
+            deadline.awaitRestOfHead(worker.millis());
         } else {
             deadline.awaitRequest(worker.millis());
         }
@@ -298,7 +308,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void moveToBestThread(Admission admission) {
         HttpWorker best = loop.choose(worker, current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
         isFirstRequest = false;
-        if (best.equals(worker) || straight.isCrowdedOut() || !channel.isActive()) {
+        if (best.equals(worker) || straight.staysOnThread() || !channel.isActive()) {
             openBody(admission);
         } else {
             moveTo(best, () -> openBody(admission));
@@ -307,6 +317,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     private void moveTo(HttpWorker best, Runnable then) {
         worker.remove(this);
+        straight.leaveThread();
         best.adopt(channel, () -> {
             worker = best;
             if (channel.isActive()) {
@@ -467,7 +478,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private void send(Exchange open, Response response) {
-        if (isPipelining || bodies.isFollowedIn(input.bytes())) {
+        if (isPipelining || straight.hasWaiting() || bodies.isFollowedIn(input.bytes())) {
             isPipelining = true;
             open.request.answerGoesToPipeline();
         }

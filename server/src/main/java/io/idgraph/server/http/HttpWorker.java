@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class HttpWorker {
     private static final int SWEEPS_PER_STALL = 10;
     /** They take no lease and no turn. So they must be too few to matter to a tenant's share, or to keep newcomers out. */
-    private static final int CONNECTIONS_PER_WAITING_SHORTCUT = 48;
+    private static final int CONNECTIONS_PER_LOOKUP_ON_LOOP = 48;
 
     private final EventLoop thread;
     private final List<LoopBridge> bridges;
@@ -32,8 +32,9 @@ final class HttpWorker {
     private final ByteWriter scratch = new ByteWriter();
     private final byte[] smallBody = new byte[RequestHead.SMALL_BODY_BYTES];
     private final AtomicLong shortcuts = new AtomicLong();
-    private final AtomicInteger waitingShortcuts = new AtomicInteger();
-    private final int waitingShortcutsMax;
+    private final AtomicInteger openLookups = new AtomicInteger();
+    private final AtomicInteger awaitingLoop = new AtomicInteger();
+    private final int awaitingLoopMax;
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Runnable flushAll = this::flushAll;
     private final RefusalPace refusals = new RefusalPace(System.nanoTime());
@@ -41,7 +42,7 @@ final class HttpWorker {
 
     HttpWorker(EventLoop thread, List<SystemLoop> loops, HttpLimits limits, @Nullable PollPace pace) {
         this.pace = pace;
-        waitingShortcutsMax = limits.connections() / CONNECTIONS_PER_WAITING_SHORTCUT;
+        awaitingLoopMax = limits.connections() / CONNECTIONS_PER_LOOKUP_ON_LOOP;
         this.thread = thread;
         bridges = loops.stream()
                 .map(loop -> new LoopBridge(
@@ -76,27 +77,32 @@ final class HttpWorker {
         shortcuts.setOpaque(shortcuts.getPlain() + 1);
     }
 
-    boolean mayShortcutWait() {
-        return waitingShortcuts() < waitingShortcutsMax;
-    }
-
-    void countWaitingShortcuts(int change) {
-        waitingShortcuts.addAndGet(change);
+    boolean mayAwaitLoop() {
+        return awaitingLoop.get() < awaitingLoopMax;
     }
 
     /** Any thread. */
-    int waitingShortcuts() {
-        return waitingShortcuts.get();
+    void countAwaitingLoop(int change) {
+        awaitingLoop.addAndGet(change);
+    }
+
+    void countOpenLookups(int change) {
+        openLookups.addAndGet(change);
+    }
+
+    /** Its {@link WaitingLookup}s. Any thread. */
+    int openLookups() {
+        return openLookups.get();
     }
 
     boolean isForLookups() {
         return pace != null;
     }
 
-    /** For each run of answers that share a write. */
-    void countRun(PollPace.Connection connection, long waitedNanos) {
+    /** See {@link PollPace#count}. */
+    void countRun(PollPace.Connection connection, int requests, int depth, long waitedNanos) {
         if (pace != null) {
-            pace.countRequest(connection, waitedNanos);
+            pace.count(connection, requests, depth, waitedNanos);
         }
     }
 

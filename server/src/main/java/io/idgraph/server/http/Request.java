@@ -2,6 +2,7 @@ package io.idgraph.server.http;
 
 import io.idgraph.rpc.TimeLimit;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.Attribute;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +51,6 @@ public final class Request {
     /** To be called before anything else is done for a request that may write. */
     public void settleLoopForWrites() {
         loop = connection.loop().settleForWrites();
-    }
-
-    /** For a request that only reads, before anything is done for it. The connection's next is not affected. */
-    public void serveOnLoop(int other) {
-        loop = other;
     }
 
     public HttpMethod method() {
@@ -104,6 +101,16 @@ public final class Request {
     /** Whether this request's thread is the node's loop, so that protocol code may be called directly. */
     public boolean isOnLoop() {
         return connection.bridge(loop).isOnLoop();
+    }
+
+    /** That of its connection at this moment. */
+    public EventLoop thread() {
+        return channel.eventLoop();
+    }
+
+    /** The nanoseconds by which requests are timed. */
+    public LongSupplier clock() {
+        return connection.loop().clock();
     }
 
     /** Starts the call on the node's loop. The result completes on this request's thread. */

@@ -2,6 +2,7 @@ package io.idgraph.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Arrays;
 import java.util.Locale;
@@ -16,6 +17,9 @@ final class RequestHead {
     /** About a hundred events, or three hundred lookups: a third of a millisecond. */
     static final int SMALL_BODY_BYTES = 16 << 10;
 
+    static final int BYTES_BEFORE_TARGET_OF_GET = 4;
+
+    private static final byte[] GET = "GET ".getBytes(ISO_8859_1);
     private static final boolean[] IS_TOKEN = new boolean[256];
     private static final int LENGTH_DIGITS_MAX = 18;
     private static final byte[] VERSION = " HTTP/1.".getBytes(ISO_8859_1);
@@ -34,6 +38,7 @@ final class RequestHead {
     private final int pathStart;
     private final int pathEnd;
     private final int queryEnd;
+    private final int targetEnd;
     private final boolean modern;
     private final int headersStart;
     private final Headers headers;
@@ -63,7 +68,7 @@ final class RequestHead {
         pathStart = startOfPath(methodEnd + 1);
         pathEnd = endOfTarget(pathStart, '?', '#');
         queryEnd = endOfTarget(pathEnd, '#', '#');
-        int targetEnd = endOfTarget(queryEnd, ' ', ' ');
+        targetEnd = endOfTarget(queryEnd, ' ', ' ');
         int minor = targetEnd + VERSION.length;
         require(targetEnd > methodEnd + 1 && minor < bytes.length);
         require(Arrays.equals(bytes, targetEnd, minor, VERSION, 0, VERSION.length));
@@ -89,6 +94,51 @@ final class RequestHead {
 
     HttpMethod method() {
         return method;
+    }
+
+    /** Not a copy. */
+    byte[] bytes() {
+        return bytes;
+    }
+
+    int pathStart() {
+        return pathStart;
+    }
+
+    int queryEnd() {
+        return queryEnd;
+    }
+
+    int bytesAfterTarget() {
+        return bytes.length - targetEnd;
+    }
+
+    /**
+     * Where the target ends, if the input has here the whole head of a GET with a path, and after that the very bytes of this
+     * head. Otherwise -1.
+     */
+    int endOfTargetIfAlike(byte[] input, int start, int end) {
+        int target = start + GET.length;
+        int limit = Math.min(end - bytesAfterTarget(), start + HeadReader.LINE_BYTES_MAX - VERSION.length - 1);
+        if (target >= limit || !Arrays.equals(input, start, target, GET, 0, GET.length) || input[target] != '/') {
+            return -1;
+        }
+        int at = target;
+        while (at < limit && isInTarget(input[at] & 0xFF) && input[at] != '#') {
+            at++;
+        }
+        return Arrays.equals(input, at, at + bytesAfterTarget(), bytes, targetEnd, bytes.length) ? at : -1;
+    }
+
+    /** A GET with this head's version and headers. */
+    RequestHead withTarget(byte[] target) {
+        var other = new ByteWriter(GET.length + target.length + bytesAfterTarget());
+        return new RequestHead(
+                other.raw(GET)
+                        .raw(target)
+                        .raw(bytes, targetEnd, bytesAfterTarget())
+                        .toBytes(),
+                this);
     }
 
     String path() {
@@ -123,6 +173,10 @@ final class RequestHead {
     /** Whether its body is small, and its answer needs nothing but a length. */
     boolean isPlain() {
         return hasSmallBody() && modern && keepsAlive() && !expectsContinue() && !method.equals(HttpMethod.HEAD);
+    }
+
+    boolean isPlainGet() {
+        return method.equals(HttpMethod.GET) && contentLength() == 0 && isPlain();
     }
 
     boolean isChunked() {
@@ -226,10 +280,14 @@ final class RequestHead {
 
     private int endOfTarget(int start, char one, char other) {
         int at = start;
-        for (int c = bytes[at] & 0xFF; c > ' ' && c != 0x7F && c != one && c != other; c = bytes[at] & 0xFF) {
+        for (int c = bytes[at] & 0xFF; isInTarget(c) && c != one && c != other; c = bytes[at] & 0xFF) {
             at++;
         }
         return at;
+    }
+
+    private static boolean isInTarget(int c) {
+        return c > ' ' && c != 0x7F;
     }
 
     private int afterLineBreak(int at) {

@@ -1,7 +1,9 @@
 package io.idgraph.simulator.traffic;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
+import io.idgraph.cluster.api.ReadBarrier;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
@@ -9,6 +11,7 @@ import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.node.Node;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Stands for a node's lookup thread, which may read between any two of the loop's tasks, in the middle of a write too. */
@@ -20,6 +23,23 @@ final class LookupThread {
     LookupThread(TenantPlan tenant, List<Identifier> identifiers) {
         this.tenant = tenant;
         batch = new LookupBatch().fill(identifiers);
+    }
+
+    /** For a default lookup. It gives null if that would have to ask the loop. */
+    CompletableFuture<@Nullable Resolution> answerAfterBarrier(IdentityService service, TenantEntry entry) {
+        var barrier = new ReadBarrier();
+        LocalReader reader = service.localReader(entry, tenant.spelling().code());
+        ReadBarrier.Ticket ticket = reader == null ? null : reader.join(barrier, batch);
+        if (ticket == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var answer = new CompletableFuture<@Nullable Resolution>();
+        barrier.begin(() -> {
+            LocalReader proven = ticket.proven();
+            boolean isAnswered = proven != null && proven.lookUp(batch, 0) == LocalOutcome.ANSWERED;
+            answer.complete(isAnswered ? batch.toResolution() : null);
+        });
+        return answer;
     }
 
     /** Empty if the tables give no answer, or the same as before. */

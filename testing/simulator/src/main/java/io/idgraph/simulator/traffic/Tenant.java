@@ -32,6 +32,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -180,6 +181,30 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> resolve(SimulatedNode via, List<String> texts, boolean members, long atLeast) {
+        return atLeast == Read.LATEST && !members && calls % 3 != 0
+                ? resolveAfterBarrier(via, texts)
+                : resolveOnLoop(via, texts, members, atLeast);
+    }
+
+    /** As the lookup thread does. What that leaves to the loop is a call of its own here. */
+    private CompletableFuture<Boolean> resolveAfterBarrier(SimulatedNode via, List<String> texts) {
+        var thread = new LookupThread(plan, Translation.identifiers(texts, plan.spelling()));
+        var isAnswered = new AtomicBoolean();
+        Request<@Nullable Resolution> request = thread::answerAfterBarrier;
+        return ask(via, "resolve after a barrier", request, (span, found) -> {
+                    if (found != null) {
+                        isAnswered.set(true);
+                        observer.count("lookups answered after a barrier", 1);
+                        resolved(span, texts, Read.LATEST, found);
+                    }
+                })
+                .thenCompose(hasEnded -> hasEnded && !isAnswered.get()
+                        ? resolveOnLoop(via, texts, false, Read.LATEST)
+                        : CompletableFuture.completedFuture(hasEnded));
+    }
+
+    private CompletableFuture<Boolean> resolveOnLoop(
+            SimulatedNode via, List<String> texts, boolean members, long atLeast) {
         Request<Resolution> request = (service, entry) ->
                 service.resolve(entry, Translation.identifiers(texts, plan.spelling()), members, least(atLeast));
         return ask(via, described("resolve", atLeast), request, (span, found) -> resolved(span, texts, atLeast, found));
