@@ -22,7 +22,7 @@
  * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
  *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
  *   confirm_emails: boolean, hashed_emails: boolean, weak_joins: string, notices: {message: string}[],
- *   purge_after_hours: number, purged_to: number, archive_purged_to: number,
+ *   alias_types?: string[], purge_after_hours: number, purged_to: number, archive_purged_to: number,
  *   quota: Record<"events_per_second" | "lookups_per_second" | "identifiers", number | null>,
  *   phone_region: string | null, expire_after_days: Record<string, number>,
  *   horizons: Record<string, number>, tenant_id: string}} Tenant

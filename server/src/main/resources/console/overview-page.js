@@ -103,6 +103,7 @@ function policy(tenant) {
     "Hashed emails": tenant.hashed_emails ? "on" : "off",
     "Weak types": tenant.weak_types.join(", ") || "none",
     "Weak joins": tenant.weak_joins,
+    "Alias types": tenant.alias_types?.join(", ") || "none",
     "Days until expiry": expiries.join(", ") || "nothing expires",
     ...(horizons.length > 0 && { "Forgotten before": horizons.join(", ") }),
     "Hours until a purge": number(tenant.purge_after_hours),

@@ -79,6 +79,7 @@ export const HELD_BECAUSE = {
   unconfirmed: "A second email or phone, which may be a friend's: nobody has confirmed it",
   type_limit: "The profile would have too many of one type",
   shared: "Only a weak identifier ties the two, and people share those",
+  alias_taken: "The alias already names another profile",
 };
 
 /** @param {string} reason */

@@ -8,6 +8,7 @@ import java.util.Map;
  *
  * @param home the ID of the shard that orders its log
  * @param weakJoins that field of its policy: {@code none}, {@code first} or {@code any}
+ * @param aliasTypes that field of its policy
  * @param horizons by type, the time in epoch milliseconds below which links leave that type out
  * @param purgedTo the values of every erasure up to this position have left all replicas' files
  * @param archivePurgedTo the same for the archive
@@ -23,6 +24,7 @@ public record TenantInfo(
         String home,
         List<String> shards,
         String weakJoins,
+        List<String> aliasTypes,
         List<Notice> notices,
         Map<String, Integer> expireAfterDays,
         Map<String, Long> horizons,

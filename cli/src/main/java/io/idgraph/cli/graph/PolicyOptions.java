@@ -28,6 +28,14 @@ final class PolicyOptions {
     private @Nullable List<String> weakTypes;
 
     @Option(
+            names = "--alias-types",
+            split = ",",
+            paramLabel = "TYPE",
+            description =
+                    "Types that name a profile and are no evidence, such as another system's profile IDs. Give '' for none.")
+    private @Nullable List<String> aliasTypes;
+
+    @Option(
             names = "--weak-joins",
             paramLabel = "none|first|any",
             description =
@@ -88,11 +96,8 @@ final class PolicyOptions {
         fields.put("max_profile_size", maxProfileSize);
         fields.put("limits", byType("--limit", limits));
         fields.put("expire_after_days", byType("--expire-after-days", expireAfterDays));
-        fields.put(
-                "weak_types",
-                weakTypes == null
-                        ? null
-                        : weakTypes.stream().filter(type -> !type.isEmpty()).toList());
+        fields.put("weak_types", types(weakTypes));
+        fields.put("alias_types", types(aliasTypes));
         fields.put("purge_after_hours", purgeAfterHours);
         fields.put("weak_joins", weakJoins);
         fields.put("auto_repair", autoRepair);
@@ -106,6 +111,12 @@ final class PolicyOptions {
 
     Request put() {
         return Request.of("PUT").withJson(fields()).with("undated", expiresUndated ? "expire" : null);
+    }
+
+    private static @Nullable List<String> types(@Nullable List<String> given) {
+        return given == null
+                ? null
+                : given.stream().filter(type -> !type.isEmpty()).toList();
     }
 
     private static @Nullable Map<String, @Nullable Integer> byType(String option, Map<String, String> numbers) {

@@ -56,6 +56,9 @@ public interface IdentityService {
     /** Reads the whole tenant. Fails as overloaded while the count goes on, which a later call then joins. */
     CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types);
 
+    /** Those of these types of which the tenant has an identifier. It takes as long, but changes nothing. It needs level 3. */
+    CompletableFuture<List<String>> typesPresent(TenantEntry tenant, List<String> types);
+
     /** The code of the {@code Spelling} to normalise identifiers with. */
     CompletableFuture<String> spelling(TenantEntry tenant);
 

@@ -202,7 +202,17 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types) {
-            return policies.apply(limit).countTypes(tenant, types, deadline());
+            return policies.apply(limit).countTypes(tenant, types, true, deadline());
+        }
+
+        @Override
+        public CompletableFuture<List<String>> typesPresent(TenantEntry tenant, List<String> types) {
+            return policies.apply(limit)
+                    .countTypes(tenant, types, false, deadline())
+                    .thenApply(counts -> counts.stream()
+                            .filter(TypeCount::isPresent)
+                            .map(TypeCount::type)
+                            .toList());
         }
 
         @Override

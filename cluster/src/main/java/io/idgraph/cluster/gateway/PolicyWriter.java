@@ -117,18 +117,29 @@ record PolicyWriter(
                         .exceptionallyCompose(thrown -> failAfterSaving(saved, thrown)));
     }
 
-    CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types, long deadline) {
-        return router.toLeader(tenant, Method.COUNT_TYPES, (out, _) -> out.strings(types), deadline)
+    /** @param forExpiry may be false only from level 3, since earlier nodes do not read it */
+    CompletableFuture<List<TypeCount>> countTypes(
+            TenantEntry tenant, List<String> types, boolean forExpiry, long deadline) {
+        return router.toLeader(
+                        tenant,
+                        Method.COUNT_TYPES,
+                        (out, _) -> {
+                            out.strings(types);
+                            if (!forExpiry) {
+                                out.bool(false);
+                            }
+                        },
+                        deadline)
                 .thenCompose(reply -> {
                     List<TypeCount> counts = reply.optional(in -> in.list(TypeCount::read));
                     if (counts != null) {
                         return CompletableFuture.completedFuture(counts);
                     }
                     return loop.millis() + SAVING_MILLIS < deadline
-                            ? countTypes(tenant, types, deadline)
+                            ? countTypes(tenant, types, forExpiry, deadline)
                             : ServiceException.failed(
                                     Failure.OVERLOADED,
-                                    "the tenant's identifiers without a time are still being counted; send this again");
+                                    "the tenant's identifiers of those types are still being counted; send this again");
                 });
     }
 

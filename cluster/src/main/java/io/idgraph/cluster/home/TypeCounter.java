@@ -35,14 +35,17 @@ public final class TypeCounter {
         this.pace = pace;
     }
 
+    /** @param forExpiry whether to count the undated ones too, and keep more from coming if there are none */
+    public record Question(Set<String> types, boolean forExpiry) {}
+
     /** Empty if the caller must ask again. Each result is given once. */
-    public CompletableFuture<Optional<List<TypeCount>>> ask(Set<String> types) {
-        if (count == null || count.isAbandoned() || (count.ended.isDone() && !count.types.equals(types))) {
-            count = new Count(types);
+    public CompletableFuture<Optional<List<TypeCount>>> ask(Question question) {
+        if (count == null || count.isAbandoned() || (count.ended.isDone() && !count.question.equals(question))) {
+            count = new Count(question);
             count.step();
         }
         Count asked = count;
-        boolean isOwn = asked.types.equals(types);
+        boolean isOwn = asked.question.equals(question);
         if (isOwn) {
             asked.askedAt = loop.millis();
         }
@@ -64,7 +67,7 @@ public final class TypeCounter {
     private final class Count {
         private static final long RETRY_MILLIS = 100;
 
-        private final Set<String> types;
+        private final Question question;
         private UndatedSearch search;
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
@@ -74,15 +77,15 @@ public final class TypeCounter {
         private List<TypeCount> found = List.of();
         private long askedAt = loop.millis();
 
-        Count(Set<String> types) {
-            this.types = types;
+        Count(Question question) {
+            this.question = question;
             search = newSearch();
         }
 
         private UndatedSearch newSearch() {
             Home rules = tenant.ownership().require().rules();
-            bar = SweepSearch.barUndated(types, rules.horizons());
-            return new UndatedSearch(rules.policy(), types);
+            bar = SweepSearch.barUndated(question.forExpiry ? question.types : Set.of(), rules.horizons());
+            return new UndatedSearch(rules.policy(), question.types, question.forExpiry);
         }
 
         /** A count of none holds only if no more could come in behind it. */

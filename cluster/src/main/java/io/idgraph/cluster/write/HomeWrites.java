@@ -3,6 +3,7 @@ package io.idgraph.cluster.write;
 import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.home.HomeMessages.ChangePolicy;
 import io.idgraph.cluster.home.Sequencers;
+import io.idgraph.cluster.home.TypeCounter;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Commands.AdoptAt;
 import io.idgraph.cluster.shard.Shard;
@@ -135,10 +136,10 @@ public final class HomeWrites {
     private CompletableFuture<ByteWriter> countTypes(ByteReader in) {
         var address = Address.read(in);
         Shard shard = shards.leader(address.shard());
-        Set<String> types = Set.copyOf(in.list(ByteReader::string));
+        var question = new TypeCounter.Question(Set.copyOf(in.list(ByteReader::string)), !in.hasMore() || in.bool());
         return shard.latest(address.tenant())
                 .thenCompose(
-                        tenant -> sequencers.of(shard, tenant).typeCounter().ask(types))
+                        tenant -> sequencers.of(shard, tenant).typeCounter().ask(question))
                 .thenApply(found -> new ByteWriter()
                         .optional(found.orElse(null), (counts, out) -> out.list(counts, TypeCount::writeTo)));
     }

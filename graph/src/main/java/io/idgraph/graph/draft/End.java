@@ -107,6 +107,11 @@ public final class End implements Party {
     }
 
     @Override
+    public boolean isAlias() {
+        return kind == Kind.OTHER && exists() && profile().isAlias(member);
+    }
+
+    @Override
     public Member person() {
         return Member.personOf(profile());
     }

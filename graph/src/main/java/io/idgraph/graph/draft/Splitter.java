@@ -42,6 +42,7 @@ public final class Splitter {
 
     private PieceWatcher watcher = (_, _) -> {};
     private boolean endsTogether;
+    private boolean onlyAliasesLeave;
 
     /** Hears of each piece just before it is saved. */
     public interface PieceWatcher {
@@ -101,12 +102,17 @@ public final class Splitter {
             IntList members = loose == null ? new IntArrayList() : loose.members;
             Changes.Removed gone = removed.remove(draft);
             if (gone == null) {
-                findPieces(draft, members, pieces -> split(draft, pieces));
+                findPieces(draft, members, pieces -> split(draft, pieces, members));
             } else {
                 members.removeIf((int member) -> !draft.profile.has(member));
                 shrink(draft, members, gone);
             }
         });
+    }
+
+    /** For a {@link PieceWatcher}: whether the profile would have stayed whole if it had no aliases. */
+    public boolean onlyAliasesLeave() {
+        return onlyAliasesLeave;
     }
 
     /** Whether some two of the event's identifiers have ended up in one profile. */
@@ -178,12 +184,19 @@ public final class Splitter {
         });
     }
 
-    private void split(ProfileDraft draft, Pieces pieces) {
+    private void split(ProfileDraft draft, Pieces pieces, IntList loose) {
         if (pieces.leavingCount() == 0) {
             profiles.save(draft);
             endsTogether |= countEnds(draft) > 1;
             return;
         }
+        Profile profile = draft.profile;
+        onlyAliasesLeave = profile.aliases() > 0
+                && loose.intStream()
+                                .filter(member -> profile.isAlias(member)
+                                        && profile.edges().degree(member) == 0)
+                                .count()
+                        >= pieces.leavingCount();
         changes.beginSplit(home.counters().position, draft.lineage.id);
         savePieces(draft, pieces, home.edition().ownerRank(draft.profile));
     }

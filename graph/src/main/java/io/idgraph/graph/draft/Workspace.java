@@ -107,10 +107,9 @@ public final class Workspace {
     public void create(End end, long age) {
         ProfileDraft draft = takeDraft();
         draft.openEmpty();
-        end.placeIn(draft, draft.profile.add(end.array, end.offset, end.length, age));
-        if (home.edition().isAtLeast(Edition.FOURTH)) {
-            draft.profile.setHistory(end.member, History.BLANK);
-        }
+        long history = home.edition().isAtLeast(Edition.FOURTH) ? History.BLANK : History.NONE;
+        history |= home.limits().isOfAliasType(end.array, end.offset) ? History.ALIAS : 0;
+        end.placeIn(draft, draft.profile.add(end.array, end.offset, end.length, age, history));
     }
 
     /** Moves all of one draft's members into another, and drops the emptied one. */

@@ -252,7 +252,9 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
             Profile profile = target.profile;
             if (profile.heldEnds() > 0 && (target.alone || searched.add(profile.id()))) {
                 IntStream members = target.alone
-                        ? IntStream.of(target.member)
+                        ? IntStream.concat(
+                                IntStream.of(target.member),
+                                profile.aliasesOf(target.member).intStream())
                         : IntStream.range(0, profile.members().slots()).filter(profile::has);
                 members.filter(member ->
                                 !tooLarge && profile.holds().of(member).held() > 0 && holders.add(profile.age(member)))

@@ -33,6 +33,8 @@ public final class Limits {
     private final List<String> weakOwnTypes;
 
     private final WeakJoins weakJoins;
+    private final List<String> aliasTypes;
+    private final boolean hasAliasTypes;
 
     public Limits(Policy policy) {
         edition = policy.edition();
@@ -54,6 +56,19 @@ public final class Limits {
                                 .ordinal()])
                 .toList();
         weakJoins = policy.weakJoins();
+        aliasTypes = policy.aliasTypes();
+        hasAliasTypes = !aliasTypes.isEmpty();
+    }
+
+    public boolean hasAliasTypes() {
+        return hasAliasTypes;
+    }
+
+    /** Whether it would be created as an alias. A member stays what it was created as, whatever the policy says later. */
+    public boolean isOfAliasType(byte[] array, int offset) {
+        return hasAliasTypes
+                && PackedIdentifier.kind(array, offset) == Kind.OTHER
+                && aliasTypes.contains(PackedIdentifier.type(array, offset));
     }
 
     public WeakJoins weakJoins() {
@@ -141,7 +156,9 @@ public final class Limits {
 
     /** Why one more pair may not be linked inside a profile, or null. */
     public @Nullable HoldReason reasonWithin(Tally profile) {
-        return tooManyPairs(profile.linkedPairs() + 1) ? HoldReason.EDGE_LIMIT : null;
+        return tooManyPairs(profile.linkedPairs() + 1) && tooManyPairs(pairsCounted(profile) + 1)
+                ? HoldReason.EDGE_LIMIT
+                : null;
     }
 
     /** Whether the profile is surely within all limits. It counts all of a tenant's own types as one. */
@@ -159,7 +176,20 @@ public final class Limits {
         if (a.size() + b.size() > maxSize) {
             return HoldReason.PROFILE_SIZE;
         }
-        return tooManyPairs(a.linkedPairs() + b.linkedPairs() + 1) ? HoldReason.EDGE_LIMIT : null;
+        return tooManyPairs(a.linkedPairs() + b.linkedPairs() + 1)
+                        && tooManyPairs(pairsCounted(a) + pairsCounted(b) + 1)
+                ? HoldReason.EDGE_LIMIT
+                : null;
+    }
+
+    /** Why an alias may not join another profile, or null. */
+    public @Nullable HoldReason capOnAlias(Tally own, Tally other) {
+        return own.size() > 1 ? HoldReason.ALIAS_TAKEN : other.size() >= maxSize ? HoldReason.PROFILE_SIZE : null;
+    }
+
+    /** Each alias has one pair, which does not count. Its callers first try the cheaper number. */
+    private static int pairsCounted(Tally profile) {
+        return profile.linkedPairs() - profile.aliases();
     }
 
     /** Whether both profiles have some type, and together more of it than they may. */

@@ -1,6 +1,7 @@
 package io.idgraph.graph.policy;
 
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Tally;
 
@@ -14,6 +15,10 @@ public interface Party {
     Strength level(Limits limits);
 
     Member member();
+
+    default boolean isAlias() {
+        return member().is(History.ALIAS);
+    }
 
     /** See {@link Member#personOf}. */
     Member person();

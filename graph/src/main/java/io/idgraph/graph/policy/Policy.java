@@ -36,7 +36,8 @@ public record Policy(
         long timesKeptSince,
         WeakJoins weakJoins,
         Map<String, Integer> expireAfterDays,
-        int purgeAfterHours) {
+        int purgeAfterHours,
+        List<String> aliasTypes) {
     private static final int PURGE_AFTER_HOURS = 168;
 
     public static final Policy DEFAULT = defaultOf(Edition.CURRENT);
@@ -47,6 +48,7 @@ public record Policy(
     public Policy {
         limits = Collections.unmodifiableMap(new TreeMap<>(limits));
         weakTypes = List.copyOf(weakTypes);
+        aliasTypes = List.copyOf(aliasTypes);
         expireAfterDays = Collections.unmodifiableMap(new TreeMap<>(expireAfterDays));
     }
 
@@ -70,7 +72,8 @@ public record Policy(
                 0,
                 edition.isAtLeast(Edition.SIXTH) ? WeakJoins.NONE : WeakJoins.FIRST,
                 Map.of(),
-                PURGE_AFTER_HOURS);
+                PURGE_AFTER_HOURS,
+                List.of());
     }
 
     /**
@@ -124,7 +127,8 @@ public record Policy(
                 timesKeptSince,
                 weakJoins,
                 edition.isAtLeast(Edition.FOURTH) ? readByType(in) : Map.of(),
-                edition.isAtLeast(Edition.FOURTH) ? in.smallVarint() : PURGE_AFTER_HOURS);
+                edition.isAtLeast(Edition.FOURTH) ? in.smallVarint() : PURGE_AFTER_HOURS,
+                edition.isAtLeast(Edition.SIXTH) ? in.list(ByteReader::string) : List.of());
     }
 
     public void writeTo(ByteWriter out) {
@@ -146,6 +150,9 @@ public record Policy(
             out.zigzag(timesKeptSince).constant(weakJoins);
             writeByType(expireAfterDays, out);
             out.varint(purgeAfterHours);
+        }
+        if (edition.isAtLeast(Edition.SIXTH)) {
+            out.strings(aliasTypes);
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.LowerCase;
+import io.idgraph.graph.identifier.VendorTypes;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -40,13 +41,14 @@ public record PolicyChange(
         @Nullable WeakJoins weakJoins,
         @Nullable Map<String, @Nullable Integer> expireAfterDays,
         @Nullable Integer purgeAfterHours,
-        @Nullable Origin origin) {
+        @Nullable Origin origin,
+        @Nullable List<String> aliasTypes) {
 
     public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
     public static final String NO_REGION = "";
     public static final int PROFILE_SIZE_MAX = 250_000;
     public static final int PARTITIONS_MAX = 1024;
-    /** The most types in {@code limits}, and in {@code weak_types}. */
+    /** The most types in {@code limits}, and in each list of types. */
     public static final int TYPES_MAX = 64;
 
     private static final Pattern TYPE = Pattern.compile("[a-z][a-z0-9_]{0,31}");
@@ -66,6 +68,9 @@ public record PolicyChange(
     /** The same, before that. */
     private static final int HAS_ORIGIN = 6;
 
+    /** The same, before that. Only nodes at level 3 read it. */
+    private static final int HAS_ALIASES = 7;
+
     private static final int HOURS_MAX = 8_760;
     private static final int DAYS_MAX = 36_500;
 
@@ -83,7 +88,11 @@ public record PolicyChange(
             expireAfterDays.keySet().forEach(PolicyChange::checkMayExpire);
         }
         if (weakTypes != null) {
-            weakTypes = checkedWeakTypes(weakTypes);
+            weakTypes = checkedTypes("weak_types", weakTypes);
+        }
+        if (aliasTypes != null) {
+            aliasTypes = checkedTypes("alias_types", aliasTypes);
+            aliasTypes.forEach(PolicyChange::checkMayBeAlias);
         }
         if (phoneRegion != null) {
             phoneRegion = checkedRegion(phoneRegion);
@@ -108,6 +117,7 @@ public record PolicyChange(
                 null,
                 null,
                 Edition.CURRENT,
+                null,
                 null,
                 null,
                 null,
@@ -157,30 +167,36 @@ public record PolicyChange(
                 weakJoins,
                 expireAfterDays,
                 purgeAfterHours,
-                origin);
+                origin,
+                aliasTypes);
     }
 
     public PolicyChange withWeakJoins(@Nullable WeakJoins joins) {
-        return with(joins, expireAfterDays, purgeAfterHours, origin);
+        return with(joins, expireAfterDays, purgeAfterHours, origin, aliasTypes);
     }
 
     public PolicyChange withExpiry(@Nullable Map<String, @Nullable Integer> days) {
-        return with(weakJoins, days, purgeAfterHours, origin);
+        return with(weakJoins, days, purgeAfterHours, origin, aliasTypes);
     }
 
     public PolicyChange withPurgeAfter(@Nullable Integer hours) {
-        return with(weakJoins, expireAfterDays, hours, origin);
+        return with(weakJoins, expireAfterDays, hours, origin, aliasTypes);
     }
 
     public PolicyChange from(Origin sender) {
-        return with(weakJoins, expireAfterDays, purgeAfterHours, sender);
+        return with(weakJoins, expireAfterDays, purgeAfterHours, sender, aliasTypes);
+    }
+
+    public PolicyChange withAliasTypes(@Nullable List<String> types) {
+        return with(weakJoins, expireAfterDays, purgeAfterHours, origin, types);
     }
 
     private PolicyChange with(
             @Nullable WeakJoins joins,
             @Nullable Map<String, @Nullable Integer> days,
             @Nullable Integer hours,
-            @Nullable Origin sender) {
+            @Nullable Origin sender,
+            @Nullable List<String> aliases) {
         return new PolicyChange(
                 maxProfileSize,
                 limits,
@@ -195,7 +211,8 @@ public record PolicyChange(
                 joins,
                 days,
                 hours,
-                sender);
+                sender,
+                aliases);
     }
 
     /** Why this change does not fit that policy, in words for the user, or null if it does. */
@@ -209,6 +226,12 @@ public record PolicyChange(
         }
         if (purgeAfterHours != null && !changed.edition().isAtLeast(Edition.FOURTH)) {
             return "the tenant is still being upgraded, so purge_after_hours cannot be set yet";
+        }
+        if (!changed.aliasTypes().isEmpty() && !changed.edition().isAtLeast(Edition.SIXTH)) {
+            return "the tenant is still being upgraded, so alias_types cannot be set yet";
+        }
+        if (!Collections.disjoint(changed.aliasTypes(), changed.weakTypes())) {
+            return "no type may be in both alias_types and weak_types";
         }
         if (changed.expireAfterDays().size() > TYPES_MAX) {
             return "at most " + TYPES_MAX + " of a tenant's types may expire";
@@ -235,7 +258,8 @@ public record PolicyChange(
                 timeOfReaching(Edition.THIRD, old, old.timesKeptSince()),
                 weakJoins == null ? old.weakJoins() : weakJoins,
                 changed(old.expireAfterDays(), expireAfterDays),
-                purgeAfterHours == null ? old.purgeAfterHours() : purgeAfterHours);
+                purgeAfterHours == null ? old.purgeAfterHours() : purgeAfterHours,
+                aliasTypes == null ? old.aliasTypes() : aliasTypes);
     }
 
     private long timeOfReaching(Edition edition, Policy old, long known) {
@@ -254,6 +278,7 @@ public record PolicyChange(
     }
 
     public static PolicyChange read(ByteReader in) {
+        List<String> aliases = in.skipIf(HAS_ALIASES) ? in.list(ByteReader::string) : null;
         Origin origin = in.skipIf(HAS_ORIGIN) ? Origin.read(in) : null;
         Integer hours = in.skipIf(HAS_PURGE) ? in.smallVarint() : null;
         boolean hasExpiry = in.skipIf(HAS_EXPIRY);
@@ -274,13 +299,17 @@ public record PolicyChange(
                     hasWeakJoins || (hasExpiry && in.bool()) ? in.constant(WeakJoins.values()) : null,
                     hasExpiry ? readByType(in) : null,
                     hours,
-                    origin);
+                    origin,
+                    aliases);
         } catch (IllegalArgumentException badValue) {
             throw new MalformedException(String.valueOf(badValue.getMessage()));
         }
     }
 
     public void writeTo(ByteWriter out) {
+        if (aliasTypes != null) {
+            out.u8(HAS_ALIASES).strings(aliasTypes);
+        }
         if (origin != null) {
             origin.writeTo(out.u8(HAS_ORIGIN));
         }
@@ -339,12 +368,17 @@ public record PolicyChange(
                 "expire_after_days may not name " + type + ", since logins and emails never expire");
     }
 
-    private static List<String> checkedWeakTypes(List<String> types) {
-        check(types.size() <= TYPES_MAX, "weak_types may name at most " + TYPES_MAX + " types");
-        return types.stream()
-                .map(type -> checkedType("weak_types", type))
-                .distinct()
-                .toList();
+    private static void checkMayBeAlias(String type) {
+        boolean isOwn = Kind.of(type) == Kind.OTHER
+                && !type.equals(Kind.EMAIL_HASH)
+                && !type.equals(Kind.PHONE_HASH)
+                && VendorTypes.kindOf(type) == null;
+        check(isOwn, "alias_types may not name " + type + ", which is a login, email, phone or browser");
+    }
+
+    private static List<String> checkedTypes(String field, List<String> types) {
+        check(types.size() <= TYPES_MAX, field + " may name at most " + TYPES_MAX + " types");
+        return types.stream().map(type -> checkedType(field, type)).distinct().toList();
     }
 
     private static String checkedType(String field, String type) {

@@ -14,6 +14,9 @@ public final class History {
     /** Of a new identifier. Every history has this bit. */
     public static final long BLANK = 1 << 20;
 
+    /** It is a name for its profile, and no evidence. Such a member has no other history. */
+    public static final long ALIAS = 1 << 6;
+
     /** It was joined with its match by an introduction, and the two have not been linked directly since. */
     public static final long INTRODUCED = 1 << 7;
     /** A weak identifier that got a second login, email or phone, or any after its erasure. It is never cleared. */
@@ -46,6 +49,9 @@ public final class History {
     private static final int COUNT_MAX = 31;
     /** Only in the stored form, where it announces the match. */
     private static final long MATCHED = 1 << 6;
+
+    /** So there {@link #ALIAS} comes last. */
+    private static final int ALIAS_SHIFT = 18;
 
     private static final int MATCH_SHIFT = 21;
 
@@ -100,7 +106,10 @@ public final class History {
 
     /** A match is about as old as its member, so the difference is stored. */
     static void write(long history, long age, ByteWriter out) {
-        out.varint((history & (BLANK - 1)) | ((history & HELD) >>> HELD_SHIFT) | (hasMatch(history) ? MATCHED : 0));
+        out.varint((history & (BLANK - 1) & ~ALIAS)
+                | (history & ALIAS) << ALIAS_SHIFT
+                | ((history & HELD) >>> HELD_SHIFT)
+                | (hasMatch(history) ? MATCHED : 0));
         if (hasMatch(history)) {
             out.zigzag(matchIn(history) - 1 - age);
         }
@@ -108,7 +117,10 @@ public final class History {
 
     static long read(ByteReader in, long age) {
         long stored = in.varint();
-        long history = BLANK | (stored & (BLANK - 1) & ~MATCHED) | ((stored << HELD_SHIFT) & HELD);
+        long history = BLANK
+                | (stored & (BLANK - 1) & ~MATCHED)
+                | ((stored << HELD_SHIFT) & HELD)
+                | ((stored >>> ALIAS_SHIFT) & ALIAS);
         return is(stored, MATCHED) ? withMatch(history, age + in.zigzag()) : history;
     }
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 public record Member(long age, long history, long intactSince, boolean hasCutEmail) {
     public static final Member NOBODY = new Member(-1, History.BLANK, 0, false);
 
-    /** Set by {@link #personOf} for an introduction that has been undone. No history has this bit in memory. */
+    /** Set by {@link #personOf} for an introduction that has been undone. No person's history has this bit. */
     public static final long MATCH_HAS_LEFT = 1 << 6;
 
     public static Member in(Profile profile, int member) {

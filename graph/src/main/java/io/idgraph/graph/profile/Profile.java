@@ -6,6 +6,8 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.Set;
@@ -250,6 +252,22 @@ public final class Profile implements LargeRecord, Tally {
         times.setHistory(member, history);
     }
 
+    public boolean isAlias(int member) {
+        return History.is(history(member), History.ALIAS);
+    }
+
+    /** The aliases that are linked with this member. */
+    public IntList aliasesOf(int member) {
+        IntList found = new IntArrayList();
+        Neighbours neighbours = edges.neighbours();
+        for (int i = aliases() == 0 ? 0 : neighbours.degree(member); i > 0; i--) {
+            if (isAlias(neighbours.neighbour(member, i - 1))) {
+                found.add(neighbours.neighbour(member, i - 1));
+            }
+        }
+        return found;
+    }
+
     /** All members have one or none has. The links' flags and the holds' form go with that. */
     public boolean hasHistories() {
         return history(owner) != History.NONE;
@@ -298,7 +316,11 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Adds a member, as yet without edges, and returns its number. */
     public int add(byte[] array, int offset, int length, long age) {
-        return enrol(members.add(array, offset, length), age, Marks.NONE, History.NONE);
+        return add(array, offset, length, age, History.NONE);
+    }
+
+    public int add(byte[] array, int offset, int length, long age, long history) {
+        return enrol(members.add(array, offset, length), age, Marks.NONE, history);
     }
 
     /** Gives a member that was known by its hash its address. */

@@ -13,7 +13,9 @@ public final class Seniors {
         EMAIL(1),
         OWN_TYPE(1),
         PHONE(2),
-        BROWSER(3);
+        BROWSER(3),
+        /** Only its profile knows that a member is one. */
+        ALIAS(4);
 
         private final long firstRank;
 
@@ -54,6 +56,7 @@ public final class Seniors {
         Arrays.fill(oldest, UNKNOWN);
     }
 
+    /** Or an alias's, which says even less about a person. */
     public static boolean isABrowsers(long rank) {
         return rank >= Role.BROWSER.firstRank;
     }
@@ -73,7 +76,11 @@ public final class Seniors {
         if (email != UNKNOWN || own != UNKNOWN) {
             return own == UNKNOWN || (email != UNKNOWN && profile.age(email) < profile.age(own)) ? email : own;
         }
-        return oldest(count(Role.PHONE) > 0 ? Role.PHONE : Role.BROWSER);
+        return oldest(bestOfWeakRoles());
+    }
+
+    private Role bestOfWeakRoles() {
+        return count(Role.PHONE) > 0 ? Role.PHONE : count(Role.BROWSER) > 0 ? Role.BROWSER : Role.ALIAS;
     }
 
     /** Of two members, the one with the lower rank has the better claim to own. No two ranks are equal. */
@@ -118,7 +125,7 @@ public final class Seniors {
         }
         return count(Role.EMAIL) + count(Role.OWN_TYPE) > 0
                 ? knows(Role.EMAIL) && knows(Role.OWN_TYPE)
-                : knows(count(Role.PHONE) > 0 ? Role.PHONE : Role.BROWSER);
+                : knows(bestOfWeakRoles());
     }
 
     /** For each member in turn, after {@link #forget}. Nothing may be asked before the last. */
@@ -161,6 +168,7 @@ public final class Seniors {
             case PHONE -> profile.count(Kind.PHONE);
             case OWN_TYPE -> profile.count(Kind.OTHER) - vendors();
             case BROWSER -> profile.count(Kind.DEVICE) + profile.count(Kind.COOKIE) + vendors();
+            case ALIAS -> profile.aliases();
         };
     }
 
@@ -169,6 +177,8 @@ public final class Seniors {
     }
 
     private Role roleOf(int member) {
-        return Role.of(profile.members().array(), profile.members().offset(member));
+        return profile.isAlias(member)
+                ? Role.ALIAS
+                : Role.of(profile.members().array(), profile.members().offset(member));
     }
 }

@@ -13,8 +13,18 @@ public interface Tally {
 
     int linkedPairs();
 
-    /** The members that count as a built-in type. */
+    /** The members that count as a built-in type. No count includes aliases. */
     int count(Kind kind);
+
+    default int aliases() {
+        return size()
+                - count(Kind.LOGIN)
+                - count(Kind.EMAIL)
+                - count(Kind.PHONE)
+                - count(Kind.OTHER)
+                - count(Kind.DEVICE)
+                - count(Kind.COOKIE);
+    }
 
     /** How many of those are known only by their hash. */
     int countHashes(Kind kind);

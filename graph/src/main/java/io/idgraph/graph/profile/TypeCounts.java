@@ -45,7 +45,7 @@ final class TypeCounts {
             byOwnType = new Object2IntOpenHashMap<>();
             IdentifierList members = profile.members();
             for (int member = 0; member < members.slots(); member++) {
-                if (profile.has(member) && members.kind(member) == Kind.OTHER) {
+                if (profile.has(member) && members.kind(member) == Kind.OTHER && !profile.isAlias(member)) {
                     byOwnType.addTo(typeOf(member), 1);
                 }
             }
@@ -72,6 +72,9 @@ final class TypeCounts {
 
     void count(int member, int difference) {
         Kind kind = profile.members().kind(member);
+        if (kind == Kind.OTHER && profile.isAlias(member)) {
+            return;
+        }
         Kind counted = profile.members().countsAs(member);
         byKind[counted.ordinal()] += difference;
         hashesByKind[counted.ordinal()] += counted == kind ? 0 : difference;

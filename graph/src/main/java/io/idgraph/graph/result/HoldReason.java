@@ -9,7 +9,9 @@ public enum HoldReason {
     EDGE_LIMIT,
     TYPE_LIMIT,
     SHARED,
-    UNCONFIRMED;
+    UNCONFIRMED,
+    /** An alias is linked in another profile. Only {@link #BLOCKED} is checked before it. */
+    ALIAS_TAKEN;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
  * event    a byte: the status, plus STILL_CONNECTED or ALSO_STALE. After HELD: a blob of holds. If LEFT_OUT was
  *          added too: a blob of identifiers. If ERASURE was: a blob with an {@link Erasure}.
- *          A status above 3 has HIGH_STATUS in place of its third bit
+ *          A status above 3 has HIGH_STATUS in place of its third bit, and HIGHER_STATUS of its fourth
  * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and a byte
  *          whose low three bits are its reason. Only release 0.4.0 set the others
  * </pre>
@@ -34,6 +34,7 @@ public final class Outcomes {
     private static final int HIGH_STATUS = 16;
     private static final int LEFT_OUT = 32;
     private static final int ERASURE = 64;
+    private static final int HIGHER_STATUS = 128;
     private static final int END_OF_RUN = 0xFF;
 
     private final int count;
@@ -162,11 +163,13 @@ public final class Outcomes {
     }
 
     private static Status statusOf(int code) {
-        return STATUSES[(code & STATUS_MASK) | (code & HIGH_STATUS) >> 2];
+        return STATUSES[(code & STATUS_MASK) | (code & HIGH_STATUS) >> 2 | (code & HIGHER_STATUS) >> 4];
     }
 
     private static int codeOf(Status status) {
-        return (status.ordinal() & STATUS_MASK) | (status.ordinal() << 2 & HIGH_STATUS);
+        return (status.ordinal() & STATUS_MASK)
+                | (status.ordinal() << 2 & HIGH_STATUS)
+                | (status.ordinal() << 4 & HIGHER_STATUS);
     }
 
     private static void skipDetails(int code, ByteReader in) {

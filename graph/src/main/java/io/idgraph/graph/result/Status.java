@@ -15,7 +15,9 @@ public enum Status {
     /** An erasure that was meant for one person met what may be several, and did nothing. */
     SEVERAL_PEOPLE,
     /** An erasure did not meet the profile that its sender saw, and did nothing. */
-    PROFILE_CHANGED;
+    PROFILE_CHANGED,
+    /** A link or release named nothing but aliases, and did nothing. */
+    ALIASES_ALONE;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

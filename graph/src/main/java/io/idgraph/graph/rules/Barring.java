@@ -5,6 +5,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Anchors;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -92,7 +93,10 @@ final class Barring {
     /** Notes the identifiers that are left out. Returns false, and gives the event its outcome, if that is all of them. */
     static boolean admit(Home home, EventCursor event, int leftOut, Outcomes.Builder outcomes) {
         int expired = home.horizons().leftOutOf(event);
-        for (int rest = leftOut; rest != 0; rest &= rest - 1) {
+        // The other aliases are left out only for want of their anchor.
+        int aliases = leftOut & Anchors.aliasesOf(home.limits(), event);
+        int barred = (leftOut & ~aliases) | (aliases & expired) | erasedAmong(home, event, aliases);
+        for (int rest = barred; rest != 0; rest &= rest - 1) {
             int i = Integer.numberOfTrailingZeros(rest);
             if ((expired & 1 << i) == 0 || home.erasures().isErased(event.array(), event.identifierOffset(i))) {
                 home.erasures().noteMention();
@@ -102,9 +106,18 @@ final class Barring {
         }
         boolean anyCounts = leftOut != all(event);
         if (!anyCounts) {
-            outcomes.add(expired == leftOut ? Status.EXPIRED : Status.ERASED);
+            outcomes.add(barred == 0 ? Status.ALIASES_ALONE : expired == barred ? Status.EXPIRED : Status.ERASED);
         }
         return anyCounts;
+    }
+
+    private static int erasedAmong(Home home, EventCursor event, int set) {
+        int erased = 0;
+        for (int rest = set; rest != 0; rest &= rest - 1) {
+            int i = Integer.numberOfTrailingZeros(rest);
+            erased |= home.erasures().isErased(event.array(), event.identifierOffset(i)) ? 1 << i : 0;
+        }
+        return erased;
     }
 
     /** The link is left out for its erased identifiers, so nothing else would note its time for them. */

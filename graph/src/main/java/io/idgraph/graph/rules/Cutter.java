@@ -96,8 +96,27 @@ final class Cutter {
     void unlink(EventCursor event) {
         RevertId id = RevertId.of(event, home.edition());
         forEachPair((a, b) -> retract(a, b, event.ts(), id));
+        if (!id.isOfRevert()) {
+            forEachPair((a, b) -> {
+                detachIfAlias(a, b, event.ts());
+                detachIfAlias(b, a, event.ts());
+            });
+        }
         retries.splitAndQueue();
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
+    }
+
+    /** Users need not know its anchor. The event has not read that pair's earlier retraction, which its mark covers. */
+    private void detachIfAlias(End alias, End other, long ts) {
+        if (alias.isAlias()
+                && alias.sharesProfileWith(other)
+                && alias.profile().edges().degree(alias.member) > 0) {
+            End anchor = neighbourOf(alias, alias.profile().edges().neighbours().neighbour(alias.member, 0));
+            Claim linked = Objects.requireNonNull(claims.of(alias, anchor));
+            claims.retract(
+                    alias, anchor, linked, PairRecord.retracted(PairState.FORMER, Math.max(ts, linked.mark()), false));
+            removeEdge(alias, anchor);
+        }
     }
 
     void block(long ts) {
@@ -241,7 +260,9 @@ final class Cutter {
             End other = neighbourOf(blocked, neighbours.neighbour(blocked.member, i));
             int edge = neighbours.edge(blocked.member, i);
             Claim linked = Claim.of(edges.mark(edge), edges.flags(edge));
-            claims.hold(blocked, other, linked, linked.cutBy(home.position()));
+            Claim cut = linked.cutBy(home.position());
+            // The rules look at a profile's cuts, and must not see an alias's.
+            claims.hold(blocked, other, linked, blocked.isAlias() || other.isAlias() ? cut.uncut() : cut);
             splitter.loosen(other);
         });
         splitter.isolate(blocked);

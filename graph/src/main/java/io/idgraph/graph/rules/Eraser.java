@@ -8,8 +8,6 @@ import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.lookup.LookupEntry;
-import io.idgraph.graph.lookup.LookupHasher;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
@@ -21,6 +19,7 @@ import io.idgraph.graph.state.TaskList;
 import io.idgraph.graph.state.Times;
 import io.idgraph.graph.state.Tombstones;
 import io.idgraph.graph.table.Fingerprint;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +35,6 @@ final class Eraser {
     private final Steps steps;
     private final Remover remover;
     private final HeldPairs heldPairs;
-    private final LookupHasher lookupKeys;
 
     // Of the current event.
     private final Set<Identifier> heldPartners = new HashSet<>();
@@ -55,7 +53,6 @@ final class Eraser {
         home = decision.home();
         workspace = decision.workspace();
         steps = decision.steps();
-        lookupKeys = new LookupHasher(home.keys());
     }
 
     void erase(EventCursor event) {
@@ -79,6 +76,7 @@ final class Eraser {
         ends.stream().filter(end -> !end.exists()).forEach(end -> giveFloor(end.identifier(), covered, suppresses));
         if (onlyNamed) {
             steps.repeat(named.size(), i -> prepare(named.get(i)));
+            steps.repeat(named.size(), i -> prepareAliasesOf(named.get(i)));
             steps.repeat(named.size(), i -> remover.remove(named.get(i)));
         } else {
             steps.repeat(workspace.draftCount(), i -> remover.forEachMember(workspace.draft(i), this::prepare));
@@ -88,15 +86,24 @@ final class Eraser {
         steps.once(() -> finish(home.counters().removedIdentifiers - removedBefore));
     }
 
+    private void prepareAliasesOf(End anchor) {
+        IntList aliases = anchor.profile().aliasesOf(anchor.member);
+        End alias = new End();
+        steps.repeat(aliases.size(), i -> {
+            alias.pointAtMember(anchor.draft(), aliases.getInt(i), home.edition());
+            if (!isNamed(alias)) {
+                prepare(alias);
+            }
+        });
+    }
+
     /** Does all for which the target must still be a member. */
     private void prepare(End target) {
         boolean suppressed = suppresses && (target.kind.isPerson() || isNamed(target));
         Identifier identifier = target.identifier();
         Times floor = covered.and(timesUpTo(target, lastSeen(target)));
         giveFloor(identifier, floor, suppressed);
-        if (home.lookupCoverage().hasBegun()) {
-            LookupEntry.remove(decision.slice(), lookupKeys.keyOf(identifier));
-        }
+        remover.dropLookupEntry(target);
         decision.work().addFullEvent();
         heldPairs.dropAllOf(target, (partner, mark) -> {
             if (!floor.include(mark)) {
@@ -104,8 +111,7 @@ final class Eraser {
             }
             if (isTarget(partner)) {
                 home.erasures().erase(partner.identifier(), timesUpTo(partner, mark), false);
-            } else if (heldPartners.size() <= Erasure.PARTNERS_LISTED_MAX
-                    && named.stream().allMatch(end -> end.edgeTo(partner) == Edges.ABSENT)) {
+            } else if (heldPartners.size() <= Erasure.PARTNERS_LISTED_MAX && !isLinkedWithNamed(partner)) {
                 heldPartners.add(partner.profile().members().get(partner.member));
             }
         });
@@ -139,7 +145,13 @@ final class Eraser {
     }
 
     private boolean isTarget(End end) {
-        return onlyNamed ? isNamed(end) : named.stream().anyMatch(end::sharesProfileWith);
+        return onlyNamed
+                ? isNamed(end) || (end.isAlias() && isLinkedWithNamed(end))
+                : named.stream().anyMatch(end::sharesProfileWith);
+    }
+
+    private boolean isLinkedWithNamed(End other) {
+        return named.stream().anyMatch(end -> end.edgeTo(other) != Edges.ABSENT);
     }
 
     private boolean isNamed(End end) {

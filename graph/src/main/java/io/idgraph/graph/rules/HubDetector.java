@@ -42,6 +42,9 @@ final class HubDetector {
 
     /** Call before a new claim is tried. A pair counts only the first time that it stands. */
     void countPartners(End a, End b, boolean isFirst, Claim claim) {
+        if (a.isAlias() || b.isAlias()) {
+            return;
+        }
         boolean doubted = mayBeAGifts(claim);
         count(a, b.kind, isFirst, doubted);
         count(b, a.kind, isFirst, doubted);
@@ -68,7 +71,7 @@ final class HubDetector {
     void noteFirstTry(End a, End b, boolean wasApart, boolean heldAsShared) {
         partnerRate.noteNewPartner(a);
         partnerRate.noteNewPartner(b);
-        if (wasApart) {
+        if (wasApart && !a.isAlias() && !b.isAlias()) {
             noteType(a, heldAsShared);
             noteType(b, heldAsShared);
         }
@@ -98,8 +101,10 @@ final class HubDetector {
     }
 
     void noteConfirmation(End a, End b) {
-        note(a);
-        note(b);
+        if (!a.isAlias() && !b.isAlias()) {
+            note(a);
+            note(b);
+        }
     }
 
     /** Must come before the profiles are saved. */

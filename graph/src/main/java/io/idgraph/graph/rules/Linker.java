@@ -12,6 +12,7 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Anchors;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
@@ -88,17 +89,18 @@ final class Linker {
             for (int j = (i == first ? second : i) + 1; j < workspace.endCount(); j++) {
                 End a = workspace.end(i);
                 End b = workspace.end(j);
-                Claim claim = applyToPair(event, a, b);
-                HoldReason reason = claim == null ? null : claim.reason();
-                anyStale |= claim == null;
-                if (reason != null) {
-                    anyHeld = true;
-                    int placeA = outcomes.placeOf(i, a.array, a.offset, a.length);
-                    outcomes.noteHeld(placeA, outcomes.placeOf(j, b.array, b.offset, b.length), reason);
-                } else if (joiner.isPaused()) {
+                if (event.op() == Op.RETRY || !(a.isAlias() || b.isAlias())) {
+                    tryPair(event, i, j);
+                }
+                if (joiner.isPaused()) {
                     goOnAfterMerge(event, i, j);
                     return;
                 }
+            }
+        }
+        for (int i = 0; event.op() != Op.RETRY && i < workspace.endCount(); i++) {
+            if (workspace.end(i).isAlias()) {
+                pairWithAnchor(event, i);
             }
         }
         watch.finishEvent();
@@ -110,6 +112,52 @@ final class Linker {
         outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, anyHeld && anyStale);
     }
 
+    private void tryPair(EventCursor event, int i, int j) {
+        End a = workspace.end(i);
+        End b = workspace.end(j);
+        Claim claim = applyToPair(event, a, b);
+        HoldReason reason = claim == null ? null : claim.reason();
+        anyStale |= claim == null;
+        if (reason != null) {
+            anyHeld = true;
+            int placeA = outcomes.placeOf(i, a.array, a.offset, a.length);
+            outcomes.noteHeld(placeA, outcomes.placeOf(j, b.array, b.offset, b.length), reason);
+        }
+    }
+
+    /** An alias that can link is alone, so its merge never pauses. */
+    private void pairWithAnchor(EventCursor event, int alias) {
+        int anchor = -1;
+        for (int i = 0; i < workspace.endCount(); i++) {
+            End end = workspace.end(i);
+            if (!end.isAlias()
+                    && (anchor < 0
+                            || Anchors.isBetter(
+                                    end.array,
+                                    end.offset,
+                                    workspace.end(anchor).array,
+                                    workspace.end(anchor).offset))) {
+                anchor = i;
+            }
+        }
+        if (anchor >= 0) {
+            tryPair(event, Math.min(alias, anchor), Math.max(alias, anchor));
+        }
+    }
+
+    /** An alias's further pair within its profile must not link when it is redelivered after a split or an unlink. */
+    private Claim keepOnlyMark(EventCursor event, End a, End b, @Nullable Claim held) {
+        PairRecord past = claims.retraction(a, b, held);
+        long mark =
+                Math.max(held == null ? past.mark() : held.mark(), event.op().sees() ? event.ts() : Marks.NONE);
+        if (held != null || mark > past.mark()) {
+            PairState state = held == null ? past.state() : PairState.FORMER;
+            claims.retract(a, b, held, PairRecord.retracted(state, mark, false).withRetractionAt(past.retractedAt()));
+        }
+        isEffective |= held != null;
+        return Claim.of(mark, LinkFlags.NONE);
+    }
+
     private void goOnAfterMerge(EventCursor event, int first, int second) {
         steps.once(() -> applyToPairsAfter(event, first, second));
     }
@@ -118,6 +166,11 @@ final class Linker {
     private @Nullable Claim applyToPair(EventCursor event, End a, End b) {
         Claim before = claims.of(a, b);
         boolean wasApart = !a.sharesProfileWith(b);
+        if (!wasApart
+                && (a.isAlias() || b.isAlias())
+                && (before == null ? event.op().sees() : before.isHeld())) {
+            return keepOnlyMark(event, a, b, before);
+        }
         wereIntroduced =
                 a.exists() && b.exists() && History.is(a.history(), History.INTRODUCED) && Joiner.areMatched(a, b);
         Claim after = switch (event.op()) {

@@ -24,6 +24,9 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
 
     /** Why the pair must be held, or null. */
     public @Nullable HoldReason reasonToHold(boolean released) {
+        if (first.isAlias() || second.isAlias()) {
+            return apart ? reasonToHoldAlias() : null;
+        }
         HoldReason cap =
                 apart ? limits.capBetween(first.profile(), second.profile()) : limits.reasonWithin(first.profile());
         if (cap != null || released || returnsAsItWas()) {
@@ -46,6 +49,12 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
             return HoldReason.UNCONFIRMED;
         }
         return claim.is(Claim.CUT | Claim.DEFERRED) ? reasonAfterBlock(needsConfirming) : null;
+    }
+
+    private @Nullable HoldReason reasonToHoldAlias() {
+        return first.isAlias()
+                ? limits.capOnAlias(first.profile(), second.profile())
+                : limits.capOnAlias(second.profile(), first.profile());
     }
 
     /** Whether the pair, once held for this reason, needs confirming even if a customer's first email or phone leaves. */

@@ -11,6 +11,8 @@ import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.lookup.LookupEntry;
+import io.idgraph.graph.lookup.LookupHasher;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Marks;
@@ -18,9 +20,11 @@ import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -41,6 +45,8 @@ final class Remover {
     private final PartnerRate partnerRate;
     private final Steps steps;
     private final Work work;
+    private final Slice slice;
+    private final LookupHasher lookupKeys;
     private final End neighbour = new End();
 
     Remover(Decision decision, Claims claims) {
@@ -51,6 +57,8 @@ final class Remover {
         outcomes = decision.outcomes();
         steps = decision.steps();
         work = decision.work();
+        slice = decision.slice();
+        lookupKeys = new LookupHasher(home.keys());
         splitter = new Splitter(decision);
         retries = new SplitRetries(decision, splitter);
         partnerRate = new PartnerRate(home);
@@ -143,8 +151,13 @@ final class Remover {
         }
     }
 
-    /** Adds the steps that remove a member which has no held pair. */
+    /** Adds the steps that remove a member which has no held pair, and each of its aliases that has none. */
     void remove(End leaver) {
+        if (!leaver.profile().has(leaver.member)) {
+            return; // It was an alias of the one before.
+        }
+        ProfileDraft draft = leaver.draft();
+        IntList aliases = leaver.profile().aliasesOf(leaver.member);
         retries.noteWaiting(leaver.draft());
         profiles.willChange(leaver.draft());
         Edges edges = leaver.profile().edges();
@@ -155,6 +168,20 @@ final class Remover {
         });
         splitter.isolate(leaver);
         steps.once(() -> takeOut(leaver));
+        steps.repeat(aliases.size(), i -> {
+            neighbour.pointAtMember(draft, aliases.getInt(i), home.edition());
+            if (neighbour.partners().held() == 0) {
+                dropLookupEntry(neighbour);
+                takeOut(neighbour);
+            }
+        });
+    }
+
+    /** A spread tenant's epoch does this by itself only for the identifiers that an expiry names. */
+    void dropLookupEntry(End leaver) {
+        if (home.lookupCoverage().hasBegun()) {
+            LookupEntry.remove(slice, lookupKeys.keyOf(leaver.identifier()));
+        }
     }
 
     /** Leaves {@link #neighbour} at the link's other end. */

@@ -36,10 +36,15 @@ final class SplitRetries {
         work = decision.work();
     }
 
-    /** Adds the steps of a split by a block or an unlink, which makes the held pairs of all members due. */
+    /**
+     * Adds the steps of a split by a block or an unlink, which makes the held pairs of all members due. Aliases cause
+     * no retry, so they change no other pair's fate, and one that has been detached waits for a newer link.
+     */
     void splitAndQueue() {
-        splitter.splitAndSaveAll((piece, _) -> {
-            if (mayHaveRetries(piece)) {
+        splitter.splitAndSaveAll((piece, source) -> {
+            if (splitter.onlyAliasesLeave()) {
+                piece.setSplitAt(source.profile.splitAt());
+            } else if (mayHaveRetries(piece)) {
                 piece.setSplitAt(home.position());
                 queue(piece, home.position());
             }
@@ -96,6 +101,7 @@ final class SplitRetries {
     private boolean mayHaveRetries(Profile piece) {
         return home.policy().autoRepair()
                 && piece.heldEnds() > 0
+                && piece.size() > piece.aliases()
                 && !home.blocklist().isBlocked(ownerOf(piece))
                 && !holdsOnlyBlocked(piece);
     }

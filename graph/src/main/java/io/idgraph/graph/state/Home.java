@@ -2,6 +2,7 @@ package io.idgraph.graph.state;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.policy.Anchors;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Policy;
@@ -215,12 +216,12 @@ public final class Home implements AutoCloseable {
 
     /** The same if all its identifiers are members, which seldom takes a look at the floors. */
     public int leftOutOfRepeat(EventCursor event) {
-        return mayBar(event) ? leftOutOfRepeat(event, horizons) : 0;
+        return mayBar(event) ? leftOutOfRepeat(event, horizons) : Anchors.withUnanchored(limits(), event, 0);
     }
 
     /** The same for a link or release, under the horizons of an earlier moment. */
     public int leftOutOfRepeat(EventCursor event, Horizons then) {
-        return then.leftOutOf(event) | erasures.leftOutOfRepeat(event);
+        return Anchors.withUnanchored(limits(), event, then.leftOutOf(event) | erasures.leftOutOfRepeat(event));
     }
 
     private boolean mayBar(EventCursor event) {

@@ -23,10 +23,13 @@ public final class UndatedSearch {
     private final SortedSet<String> types;
     private final SortedSet<String> unmet;
     private final Map<String, Long> undated = new HashMap<>();
+    private final boolean countsUndated;
     private final ProfileWalk ofUndated;
     private final ProfileWalk ofUnmet;
 
-    public UndatedSearch(Policy policy, Set<String> types) {
+    /** @param countsUndated false to only look for one of each type */
+    public UndatedSearch(Policy policy, Set<String> types, boolean countsUndated) {
+        this.countsUndated = countsUndated;
         this.types = new TreeSet<>(types);
         unmet = new TreeSet<>(types);
         ofUndated = new ProfileWalk(policy, horizons(types, Marks.FIRST_DATE), 0);
@@ -34,16 +37,20 @@ public final class UndatedSearch {
     }
 
     public boolean isDone() {
-        return ofUndated.isOver() && (unmet.isEmpty() || ofUnmet.isOver());
+        return !isCounting() && (unmet.isEmpty() || ofUnmet.isOver());
     }
 
     /** The result is what has been found so far. */
     public ScatterGather<List<TypeCount>> nextStep(ReadPlanner reads) {
-        if (!ofUndated.isOver()) {
+        if (isCounting()) {
             return ofUndated.nextPage(reads, found -> take(found, 1));
         }
         ofUnmet.lookBefore(horizons(unmet, Long.MAX_VALUE));
         return ofUnmet.nextPage(reads, found -> take(found, 0));
+    }
+
+    private boolean isCounting() {
+        return countsUndated && !ofUndated.isOver();
     }
 
     private List<TypeCount> take(List<List<HeldPartners>> byProfile, long undatedEach) {

@@ -40,6 +40,8 @@ abstract class EpochFixture {
     SpreadTenant spread;
     boolean overlapping;
 
+    List<String> aliasTypes = List.of();
+
     void start(int seed, Keys keys) {
         random = new Random(seed);
         Memory memory = new Memory();
@@ -56,7 +58,8 @@ abstract class EpochFixture {
     }
 
     void setPolicy(int maxProfileSize, Map<String, Integer> limits) {
-        PolicyChange change = new PolicyChange(maxProfileSize, limits, null, random.nextBoolean(), null, null);
+        PolicyChange change = new PolicyChange(maxProfileSize, limits, null, random.nextBoolean(), null, null)
+                .withAliasTypes(aliasTypes);
         home.changePolicy(change);
         spread.home.changePolicy(change);
     }

@@ -10,10 +10,12 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry.Copy;
 import io.idgraph.graph.lookup.LookupEntry.Pointer;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.table.Keys;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Gatherers;
@@ -28,6 +30,7 @@ class LookupTableTest {
 
     private int copies;
     private int pointers;
+    private boolean hasAliases;
 
     @Test
     void everyEntryIsRightAndACompleteTableLacksNone() {
@@ -39,11 +42,21 @@ class LookupTableTest {
         checkEntries(true);
     }
 
+    @Test
+    void soDoesAnAliasThatGoesWithItsAnchor() {
+        hasAliases = true;
+        checkEntries(true);
+    }
+
     private void checkEntries(boolean expires) {
         for (int seed = 0; seed < SEEDS; seed++) {
             Random random = new Random(seed);
             var tenant = new SpreadTenant(seed % 3 == 0 ? Keys.colliding(seed, 4) : new Keys(seed), random);
-            List<Identifier> all = cookies(8 + random.nextInt(60));
+            List<Identifier> all = new ArrayList<>(cookies(8 + random.nextInt(60)));
+            if (hasAliases) {
+                tenant.home.changePolicy(PolicyChange.NONE.withAliasTypes(List.of("legacy")));
+                IntStream.range(0, all.size() / 3).forEach(i -> all.add(i * 3, Identifier.of("legacy:a" + i)));
+            }
             int copiedSizeMax = random.nextInt(8);
             for (int step = 0; step < 50; step++) {
                 tenant.home.giantLine().moveTo(seed % 2 == 0 ? 1 + random.nextInt(12) : Profile.GIANT_ABOVE);

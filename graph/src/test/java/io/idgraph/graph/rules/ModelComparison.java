@@ -79,7 +79,8 @@ final class ModelComparison {
         limits.putAll(policy.limits());
         List<String> weakTypes = List.copyOf(new TreeSet<>(policy.weakTypes()));
         var change = new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, null);
-        change(change.withEmails(policy.confirmEmails(), policy.hashedEmails())
+        change(change.withAliasTypes(List.copyOf(new TreeSet<>(policy.aliasTypes())))
+                .withEmails(policy.confirmEmails(), policy.hashedEmails())
                 .withWeakJoins(WeakJoins.valueOf(policy.weakJoins().name())));
         model.apply(tenant.home.position(), policy);
     }
@@ -267,11 +268,13 @@ final class ModelComparison {
         note(outcomes.status(i));
         boolean sees = event.op().name().matches("LINK|RELEASE")
                 && outcomes.status(i) != Status.DUPLICATE
-                && outcomes.status(i) != Status.ERASED;
+                && outcomes.status(i) != Status.ERASED
+                && outcomes.status(i) != Status.ALIASES_ALONE;
         if (sees && model.policy().hashedEmails()) {
             long ts = Math.clamp(event.ts(), 1 - SEEN_TIMES_END, SEEN_TIMES_END - 1);
             event.identifiers().stream()
                     .filter(text -> !expected.ignored().contains(text)
+                            && !model.policy().aliasTypes().contains(text.substring(0, text.indexOf(':')))
                             && !model.isErased(text)
                             && !model.isBelowFloor(text, event.ts()))
                     .forEach(text -> seenTimes.merge(identifier(text).canonical(), ts, Math::max));

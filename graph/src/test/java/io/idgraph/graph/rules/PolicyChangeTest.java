@@ -54,7 +54,8 @@ class PolicyChangeTest {
                         0,
                         WeakJoins.NONE,
                         Map.of(),
-                        168));
+                        168,
+                        List.of()));
     }
 
     @Test

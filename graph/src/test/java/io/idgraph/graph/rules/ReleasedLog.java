@@ -36,7 +36,21 @@ final class ReleasedLog {
             Event event = log.next();
             if (step == UPGRADE_STEP) {
                 tenant.home.changePolicy(new PolicyChange(
-                        null, null, null, null, null, null, null, null, later, event.ts(), null, null, null, null));
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        later,
+                        event.ts(),
+                        null,
+                        null,
+                        null,
+                        null,
+                        null));
             }
             event = later == Edition.FIFTH && step > UPGRADE_STEP ? withFifthsForms(event, step, random) : event;
             sent.add(step < UPGRADE_STEP ? event : varied(event, sent, random));

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Plays the tables in {@code src/test/scenarios}. Each begins with {@code == title}, on a new tenant. {@code L1} stands
- * for {@code login:l1}, and likewise Email, Phone, Device, Cookie and K, a loyalty card. {@code #E1} is a hash.
+ * for {@code login:l1}, and likewise Email, Phone, Device, Cookie, K, a loyalty card, and A, an old ID. {@code #E1} is a hash.
  *
  * <p>A row is an event and its result, with the entries of repair after semicolons. A third cell has all profiles and
  * redirects, numbered as they first appear, or is blank if they are unchanged. {@code confirm} is a confirmed link, and
@@ -49,8 +49,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * that edition.
  */
 class ScenarioTest {
-    private static final Map<Character, String> TYPES =
-            Map.of('L', "login", 'E', "email", 'P', "phone", 'K', "loyalty", 'D', "device", 'C', "cookie");
+    private static final Map<Character, String> TYPES = Map.of(
+            'A', "legacy", 'L', "login", 'E', "email", 'P', "phone", 'K', "loyalty", 'D', "device", 'C', "cookie");
     private static final Pattern RANGE = Pattern.compile("(\\d+)\\.\\.(\\d+)");
     private static final long DAY_MILLIS = 86_400_000;
     private static final int REPAIRS_NAMED_MAX = 4;
@@ -95,7 +95,9 @@ class ScenarioTest {
     @ParameterizedTest
     @MethodSource("scenarios")
     void underTheFifthEdition(List<String> rows) {
-        play(rows, Policy.defaultOf(Edition.FIFTH));
+        if (rows.stream().noneMatch(row -> row.startsWith("alias_types"))) {
+            play(rows, Policy.defaultOf(Edition.FIFTH));
+        }
     }
 
     private void play(List<String> table, Policy policy) {
@@ -137,6 +139,7 @@ class ScenarioTest {
             case "max_profile_size" -> LocalTenant.maxProfileSize(Integer.parseInt(value));
             case "phone_limit" ->
                 new PolicyChange(null, Map.of("phone", Integer.valueOf(value)), null, null, null, null);
+            case "alias_types" -> PolicyChange.NONE.withAliasTypes(List.of(value));
             case "auto_repair" -> new PolicyChange(null, null, null, Boolean.valueOf(value), null, null);
             case "weak_joins" -> PolicyChange.NONE.withWeakJoins(WeakJoins.valueOf(value.toUpperCase(Locale.ROOT)));
             default -> throw new IllegalArgumentException(field);

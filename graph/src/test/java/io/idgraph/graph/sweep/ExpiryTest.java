@@ -260,7 +260,7 @@ class ExpiryTest {
     }
 
     private long undated(String type) {
-        UndatedSearch search = new UndatedSearch(tenant.home.policy(), Set.of(type));
+        UndatedSearch search = new UndatedSearch(tenant.home.policy(), Set.of(type), true);
         long count = 0;
         while (!search.isDone()) {
             count = tenant.read(search::nextStep).getFirst().undated();

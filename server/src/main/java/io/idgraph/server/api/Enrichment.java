@@ -65,7 +65,8 @@ final class Enrichment {
             for (int from = 0; from < leads.size(); from += LOOKUPS_PER_READ) {
                 List<Lead> some = leads.subList(from, Math.min(leads.size(), from + LOOKUPS_PER_READ));
                 // A refusal for the quota is an HTTP error, which only the API tells from an internal one.
-                reads.add(Futures.attempt(() -> read(tenant, some, part))
+                reads.add(Futures.attempt(
+                                () -> withoutAliases(tenant, some).thenCompose(chosen -> read(tenant, chosen, part)))
                         .handle((_, thrown) -> thrown == null ? null : Api.errorOf(thrown)));
             }
         }
@@ -74,6 +75,17 @@ final class Enrichment {
     /** Completes once all have ended, or the request is this old. It never fails. */
     CompletableFuture<?> endWithin(long millis) {
         return call.request().within(millis, Futures.allEnded(reads)).handle((_, _) -> hasEnded = true);
+    }
+
+    /** An alias may be taken by somebody else. Only the home knows the policy, so it is asked only where that can matter. */
+    private CompletableFuture<List<Lead>> withoutAliases(TenantEntry tenant, List<Lead> leads) {
+        if (leads.stream().allMatch(lead -> lead.next() == null)) {
+            return CompletableFuture.completedFuture(leads);
+        }
+        return call.onLoop(() -> tenants.service().describe(tenant))
+                .thenApply(info -> leads.stream()
+                        .map(lead -> lead.skipping(info.policy().aliasTypes()))
+                        .toList());
     }
 
     private CompletableFuture<Void> read(TenantEntry tenant, List<Lead> leads, EventResults.Part part) {

@@ -181,7 +181,7 @@ final class EventResults {
             throws IOException {
         ByteWriter out = sink.bytes();
         Status status = all.status(event);
-        if (status == Status.SEVERAL_PEOPLE || status == Status.PROFILE_CHANGED) {
+        if (status == Status.SEVERAL_PEOPLE || status == Status.PROFILE_CHANGED || status == Status.ALIASES_ALONE) {
             writeRefused(new Remark(0, null, RefusalReason.valueOf(status.name()), List.of()), out);
             sink.passOnIfFull();
             return;

@@ -2,10 +2,13 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.control.api.Feature;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.policy.WeakJoins;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.HttpError;
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +24,7 @@ final class PolicyJson {
             "max_profile_size",
             "limits",
             "weak_types",
+            "alias_types",
             "auto_repair",
             "phone_region",
             "partitions",
@@ -32,18 +36,19 @@ final class PolicyJson {
 
     private PolicyJson() {}
 
-    static PolicyChange read(JsonNode body) {
+    static PolicyChange read(JsonNode body, int level) {
         try {
             return new PolicyChange(
                             field(body, "max_profile_size", value -> integer("max_profile_size", value)),
                             field(body, "limits", value -> byType("limits", value, "{\"email\": 5}")),
-                            field(body, "weak_types", PolicyJson::weakTypes),
+                            field(body, "weak_types", value -> types("weak_types", value)),
                             field(body, "auto_repair", value -> bool("auto_repair", value)),
                             field(body, "phone_region", PolicyJson::phoneRegion),
                             field(body, "partitions", value -> integer("partitions", value)))
                     .withEmails(
                             field(body, "confirm_emails", value -> bool("confirm_emails", value)),
                             field(body, "hashed_emails", value -> bool("hashed_emails", value)))
+                    .withAliasTypes(aliasTypes(body, level))
                     .withWeakJoins(field(body, "weak_joins", PolicyJson::weakJoins))
                     .withPurgeAfter(field(body, "purge_after_hours", value -> integer("purge_after_hours", value)))
                     .withExpiry(field(
@@ -71,6 +76,9 @@ final class PolicyJson {
             JsonParts.numbers(json, "expire_after_days", policy.expireAfterDays());
             json.writeNumberField("purge_after_hours", policy.purgeAfterHours());
         }
+        if (policy.edition().isAtLeast(Edition.SIXTH)) {
+            JsonParts.texts(json, "alias_types", policy.aliasTypes());
+        }
     }
 
     private static <T> @Nullable T field(JsonNode body, String name, Function<JsonNode, T> read) {
@@ -92,10 +100,23 @@ final class PolicyJson {
         return numbers;
     }
 
-    private static List<String> weakTypes(JsonNode value) {
+    /** Nodes of the last release could not read a change that has the field. */
+    private static @Nullable List<String> aliasTypes(JsonNode body, int level) {
+        List<String> types = field(body, "alias_types", value -> types("alias_types", value));
+        if (Feature.SIXTH_EDITION.isOnAt(level)) {
+            return types;
+        }
+        if (types != null && !types.isEmpty()) {
+            throw new ServiceException(
+                    Failure.CONFLICT, "alias_types needs level 3; run idgraph upgrade finalize first");
+        }
+        return null;
+    }
+
+    private static List<String> types(String name, JsonNode value) {
         JsonBody.require(
                 value.isArray() && value.valueStream().allMatch(JsonNode::isTextual),
-                "weak_types must be an array of strings");
+                name + " must be an array of strings");
         return value.valueStream().map(JsonNode::textValue).toList();
     }
 

@@ -38,7 +38,9 @@ record RecoveryCalls(Tenants tenants) {
                 flag(body, "discard"),
                 flag(body, "accept_loss"),
                 flag(body, "free_first"),
-                policy.isObject() ? PolicyJson.read(policy) : null,
+                policy.isObject()
+                        ? PolicyJson.read(policy, tenants.administration().level())
+                        : null,
                 flag(body, "accept_lost_erasures"));
         JsonBody.require(!request.discards() || !request.freesFirst(), "discard and free_first cannot both be true");
         return tenants.onLoop(call, (service, tenant) -> service.recover(tenant, request))

@@ -51,7 +51,9 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
     }
 
     private CompletableFuture<Response> put(Call call) {
-        PolicyChange change = PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS))
+        PolicyChange change = PolicyJson.read(
+                        JsonBody.read(call, PolicyJson.FIELDS),
+                        tenants.administration().level())
                 .from(EventIntake.originOf(call, nowMillis() - call.request().ageMillis()));
         boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin() && !MeantTenant.isStatedBy(call);
         WriteOrder.Turn turn = WriteOrder.turnOf(call);
@@ -62,7 +64,8 @@ record TenantCalls(Tenants tenants, NodeHealth health) {
                         CompletableFuture<Supplier<Response>>>
                 put = (service, save) -> turn.take(
                 call.tenant(),
-                () -> ExpiryGuard.count(service, call.tenant(), change)
+                () -> AliasGuard.check(service, call.tenant(), change)
+                        .thenCompose(_ -> ExpiryGuard.count(service, call.tenant(), change))
                         .thenCompose(guard -> guard.undated() > 0 && !allowsUndated
                                 ? CompletableFuture.<Supplier<Response>>completedFuture(guard::refusal)
                                 : save.apply(service)

@@ -35,7 +35,8 @@ public enum RefusalReason {
     SEVERAL_PEOPLE(
             "nothing was erased, since this erasure has met a profile with more logins, emails or members than one person would; split it and use a new id, erase with the scope identifier, or confirm with if_one_person set to false"),
     PROFILE_CHANGED(
-            "nothing was erased, since the identifiers are not all in the profile if_profile at if_version; look at their profile again");
+            "nothing was erased, since the identifiers are not all in the profile if_profile at if_version; look at their profile again"),
+    ALIASES_ALONE("an alias needs another valid identifier in its link, whose profile it names");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

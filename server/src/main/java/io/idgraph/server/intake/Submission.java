@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request's events, parsed.
@@ -33,8 +34,21 @@ public record Submission(
     /** What to say of a link if it turns out to be stale, since its sender may be right and would never know. */
     public record Doubt(int indexInBatch, Remark ifStale) {}
 
-    /** A link's {@linkplain Strongest strongest} valid identifier, and how its sender spelled that. */
-    public record Lead(int index, int indexInBatch, Identifier identifier, String asSent) {}
+    /**
+     * A link's {@linkplain Strongest strongest} valid identifier, and how its sender spelled that.
+     *
+     * @param next the next strongest, if this one is of a type that the tenant's policy may call an alias
+     */
+    public record Lead(
+            int index,
+            int indexInBatch,
+            Identifier identifier,
+            String asSent,
+            @Nullable Lead next) {
+        public Lead skipping(List<String> aliasTypes) {
+            return next != null && aliasTypes.contains(identifier.type()) ? next.skipping(aliasTypes) : this;
+        }
+    }
 
     /** About how much memory this holds while it waits to be saved. */
     public long bytes() {

@@ -47,16 +47,20 @@ public record TenantPlan(
         int ballast = world.chance(0.02) ? GIANT : world.chance(0.1) ? LARGE : 0;
         boolean repairs = world.chance(0.6);
         boolean hashesEmails = world.chance(0.75);
+        Set<String> aliasTypes = world.chance(0.3) ? Set.of("crm") : Set.of();
         List<Policy> policies = Stream.generate(() -> {
                     Policy shape = world.pick(SHAPES);
                     return new Policy(
-                            shape.maxProfileSize() + ballast + world.random().nextInt(4),
-                            shape.limits(),
-                            shape.weakTypes(),
-                            repairs && world.chance(0.9),
-                            world.chance(0.75),
-                            hashesEmails,
-                            world.pick(JOINS));
+                                    shape.maxProfileSize()
+                                            + ballast
+                                            + world.random().nextInt(4),
+                                    shape.limits(),
+                                    shape.weakTypes(),
+                                    repairs && world.chance(0.9),
+                                    world.chance(0.75),
+                                    hashesEmails,
+                                    world.pick(JOINS))
+                            .withAliasTypes(aliasTypes);
                 })
                 .limit(POLICIES)
                 .toList();
@@ -84,7 +88,8 @@ public record TenantPlan(
                         true,
                         drawn.confirmEmails(),
                         drawn.hashedEmails(),
-                        WeakJoins.FIRST))
+                        WeakJoins.FIRST,
+                        drawn.aliasTypes()))
                 .toList();
         return new TenantPlan(name, partitions, spreads, width, ballast, true, repairing);
     }

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Between the system's types and the checker's, which share no code on purpose. This stands in for the HTTP layer. */
@@ -67,6 +68,7 @@ final class Translation {
         limits.putAll(policy.limits());
         List<String> weakTypes = policy.weakTypes().stream().sorted().toList();
         return new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, partitions)
+                .withAliasTypes(policy.aliasTypes().isEmpty() ? null : List.copyOf(new TreeSet<>(policy.aliasTypes())))
                 .withEmails(policy.confirmEmails(), policy.hashedEmails())
                 .withWeakJoins(io.idgraph.graph.policy.WeakJoins.valueOf(
                         policy.weakJoins().name()));
@@ -149,7 +151,8 @@ final class Translation {
                                 Set.copyOf(policy.weakTypes()),
                                 policy.autoRepair())
                         .withEmails(policy.confirmEmails(), policy.hashedEmails())
-                        .withWeakJoins(WeakJoins.valueOf(policy.weakJoins().name()));
+                        .withWeakJoins(WeakJoins.valueOf(policy.weakJoins().name()))
+                        .withAliasTypes(Set.copyOf(policy.aliasTypes()));
         };
         return new io.idgraph.testkit.history.LogEntry(logged.position(), entry);
     }

@@ -138,7 +138,8 @@ public final class Answers {
                 json.required("auto_repair").asBoolean(),
                 json.path("confirm_emails").asBoolean(),
                 json.path("hashed_emails").asBoolean(),
-                constant(WeakJoins.class, json.path("weak_joins").asText("first")));
+                constant(WeakJoins.class, json.path("weak_joins").asText("first")),
+                json.has("alias_types") ? Set.copyOf(strings(json, "alias_types")) : Set.of());
     }
 
     public static Result result(JsonNode json) {

@@ -117,6 +117,9 @@ public final class Json {
             body.put("confirm_emails", policy.confirmEmails());
             body.put("weak_joins", policy.weakJoins().name().toLowerCase(Locale.ROOT));
         }
+        if (!policy.aliasTypes().isEmpty()) {
+            body.putPOJO("alias_types", policy.aliasTypes());
+        }
         // A limit that goes unmentioned would stay.
         ObjectNode limits = body.putObject("limits");
         Policy.DEFAULT.limits().keySet().forEach(limits::putNull);

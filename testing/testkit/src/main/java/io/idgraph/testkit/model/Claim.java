@@ -85,6 +85,10 @@ final class Claim {
         return second.is("phone") && first.profile.count("login") > 0 && first.profile.count("phone") == 0;
     }
 
+    boolean hasAlias() {
+        return first.isAlias || second.isAlias;
+    }
+
     boolean isApart() {
         return first.profile.id != second.profile.id;
     }

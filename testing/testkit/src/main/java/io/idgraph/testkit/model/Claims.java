@@ -158,6 +158,36 @@ final class Claims {
         return Stream.of(claim).filter(Claim::isLinked);
     }
 
+    /** For an alias's link that an unlink does not name. The caller disconnects it. */
+    Claim detach(Claim link, long ts) {
+        long mark = Math.max(ts, link.mark);
+        retractions.put(Pair.of(link.first.key, link.second.key), new Retraction(mark, mark, true, false));
+        delete(link);
+        link.ends().forEach(end -> end.retracted++);
+        return link;
+    }
+
+    /** Whether the pair is an alias's second within its profile, which is then dealt with. */
+    boolean keepsOnlyAMark(Pair keys, Event event) {
+        Claim claim = find(keys);
+        if (claim == null ? event.op() == Op.RETRY : claim.linked) {
+            return false;
+        }
+        Claim pair = claimOf(keys, Long.MIN_VALUE);
+        if (!pair.hasAlias() || pair.isApart()) {
+            return false;
+        }
+        Retraction last = retractionOf(keys);
+        long mark = Math.max(
+                claim == null ? last.mark() : claim.mark, event.op() == Op.RETRY ? Long.MIN_VALUE : event.ts());
+        retractions.put(keys, new Retraction(mark, last.date(), last.counted() || claim != null, false));
+        if (claim != null) {
+            delete(claim);
+            claim.ends().forEach(end -> end.retracted++);
+        }
+        return true;
+    }
+
     void noteExpiry(Member member) {
         int least = holds.policy().weakJoins() == WeakJoins.FIRST ? 1 : 2;
         if (member.level(holds.policy()) != Strength.STRONG
@@ -176,8 +206,8 @@ final class Claims {
     /** The caller disconnects them. */
     void cut(Collection<Claim> links) {
         for (Claim link : links) {
-            link.cut = true;
-            link.intact = true;
+            link.cut = !link.hasAlias();
+            link.intact = link.cut;
             hold(link, HoldReason.BLOCKED);
         }
     }

@@ -7,5 +7,6 @@ public enum HoldReason {
     EDGE_LIMIT,
     TYPE_LIMIT,
     SHARED,
-    UNCONFIRMED
+    UNCONFIRMED,
+    ALIAS_TAKEN
 }

@@ -18,17 +18,22 @@ record Holds(Policy policy) {
     HoldReason barrier(Claim claim) {
         Profile a = claim.first.profile;
         Profile b = claim.second.profile;
+        if (claim.isApart()
+                && claim.ends().stream()
+                        .anyMatch(end -> end.isAlias && !end.links().isEmpty())) {
+            return HoldReason.ALIAS_TAKEN;
+        }
         if (claim.isApart() && a.all.size() + b.all.size() > policy.maxProfileSize()) {
             return HoldReason.PROFILE_SIZE;
         }
-        int links = a.linkedPairs + (claim.isApart() ? b.linkedPairs : 0);
-        return links >= PAIRS_PER_MEMBER * policy.maxProfileSize() ? HoldReason.EDGE_LIMIT : null;
+        int links = a.linkedPairs - a.aliases + (claim.isApart() ? b.linkedPairs - b.aliases : 0);
+        return !claim.hasAlias() && links >= PAIRS_PER_MEMBER * policy.maxProfileSize() ? HoldReason.EDGE_LIMIT : null;
     }
 
     /** What a release overrides. */
     @Nullable
     HoldReason objection(Claim claim) {
-        if (claim.returns()) {
+        if (claim.returns() || claim.hasAlias()) {
             return null;
         }
         if (!claim.isApart()) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A stored identifier. */
@@ -26,6 +27,7 @@ final class Member {
 
     final String kind;
     final long birth;
+    final boolean isAlias;
 
     /** Its linked and held pairs, by their other ends. */
     final Map<Member, Claim> claims = LinkedHashMap.newLinkedHashMap(1);
@@ -66,10 +68,11 @@ final class Member {
 
     private final Map<String, Integer> everPaired = HashMap.newHashMap(1);
 
-    Member(String key, String name, long birth, long profileId, long version) {
+    Member(String key, String name, boolean isAlias, long birth, long profileId, long version) {
         this.key = key;
         this.name = name;
         this.birth = birth;
+        this.isAlias = isAlias;
         kind = Identifiers.kindOfType(Identifiers.typeOf(key)).intern();
         profile = new Profile(profileId, this, version);
     }
@@ -86,9 +89,9 @@ final class Member {
         return is("email") || is("phone");
     }
 
-    /** Whatever the policy's weak types are. */
+    /** Or an alias, whatever the policy's weak types are. */
     boolean isBrowser() {
-        return ownerClass() == BROWSERS;
+        return ownerClass() >= BROWSERS;
     }
 
     Strength level(Policy policy) {
@@ -100,6 +103,9 @@ final class Member {
     }
 
     void countPartner(Member partner) {
+        if (isAlias || partner.isAlias) {
+            return;
+        }
         everPaired.merge(partner.kind, 1, Integer::sum);
         if (namedBy == null && is("phone") && partner.is("login")) {
             namedBy = partner;
@@ -125,11 +131,19 @@ final class Member {
         return !distrustsMatch && Objects.equals(other, match);
     }
 
+    Stream<Member> aliases() {
+        return links().stream().map(link -> link.otherThan(this)).filter(other -> other.isAlias);
+    }
+
     List<Claim> links() {
         return claims.values().stream().filter(Claim::isLinked).toList();
     }
 
     int ownerClass() {
+        return isAlias ? BROWSERS + 1 : ownerClassOf(kind);
+    }
+
+    static int ownerClassOf(String kind) {
         return switch (kind) {
             case "login" -> 0;
             case "phone" -> 2;

@@ -1,7 +1,9 @@
 package io.idgraph.testkit.model;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -254,22 +257,56 @@ public final class Model {
         boolean releasesErased =
                 event.op() == Op.RELEASE && event.identifiers().stream().anyMatch(this::isErased);
         List<String> admitted = releasesErased ? List.of() : floors.admit(withoutResent(event), event.ts(), horizons);
+        boolean isAnchored = anchorAmong(event.identifiers().stream().filter(each -> !policy.isAlias(each)))
+                .map(spellings::key)
+                .filter(admitted::contains)
+                .isPresent();
         List<String> counted = event.identifiers().stream()
-                .filter(each -> admitted.contains(spellings.key(each)))
+                .filter(each -> admitted.contains(spellings.key(each)) && (isAnchored || !policy.isAlias(each)))
                 .toList();
         List<String> expired = event.identifiers().stream()
                 .filter(each -> horizons.cover(each, event.ts()))
                 .toList();
         Set<String> ignored = expired.stream().filter(each -> !isErased(each)).collect(Collectors.toSet());
         if (counted.isEmpty()) {
-            return new Outcome(
-                    expired.equals(event.identifiers()) ? Status.EXPIRED : Status.ERASED, Map.of(), false, ignored);
+            List<String> barred = event.identifiers().stream()
+                    .filter(each -> !policy.isAlias(each) || expired.contains(each) || isErased(each))
+                    .toList();
+            Status status =
+                    barred.isEmpty() ? Status.ALIASES_ALONE : expired.equals(barred) ? Status.EXPIRED : Status.ERASED;
+            return new Outcome(status, Map.of(), false, ignored);
         }
         Event rest = counted.equals(event.identifiers())
                 ? event
                 : new Event(event.op(), event.id(), event.ts(), counted, event.confirmed());
         Outcome outcome = claim(rest, Event.pairsOf(keysOf(rest)));
         return new Outcome(outcome.status(), outcome.held(), false, ignored);
+    }
+
+    private static Optional<String> anchorAmong(Stream<String> strongestFirst) {
+        return strongestFirst.min(
+                Comparator.comparingInt(each -> Member.ownerClassOf(Identifiers.kindOfType(Identifiers.typeOf(each)))));
+    }
+
+    /** Those without an alias, and then each alias with the anchor. */
+    private List<Pair> pairsTried(List<Pair> all, List<Member> named) {
+        Set<String> aliases = named.stream()
+                .filter(member -> member.isAlias)
+                .map(member -> member.key)
+                .collect(Collectors.toSet());
+        Optional<String> anchor = anchorAmong(
+                        named.stream().filter(member -> !member.isAlias).map(member -> member.name))
+                .map(spellings::key);
+        Map<Long, List<Pair>> byAliases = all.stream()
+                .collect(Collectors.groupingBy(pair -> Stream.of(pair.stronger(), pair.weaker())
+                        .filter(aliases::contains)
+                        .count()));
+        return Stream.concat(
+                        byAliases.getOrDefault(0L, List.of()).stream(),
+                        byAliases.getOrDefault(1L, List.of()).stream()
+                                .filter(pair ->
+                                        List.of(pair.stronger(), pair.weaker()).contains(anchor.orElseThrow())))
+                .toList();
     }
 
     /** A link that has come before brings nobody back. */
@@ -298,7 +335,8 @@ public final class Model {
                 .filter(member -> member.claims.values().stream().noneMatch(Claim::isHeld))
                 .toList();
         leaving.forEach(claims::noteExpiry);
-        remove(leaving);
+        Stream<Member> aliases = leaving.stream().flatMap(Member::aliases).filter(alias -> alias.claims.size() == 1);
+        remove(Stream.concat(leaving.stream(), aliases).toList());
         return Outcome.of(Status.APPLIED);
     }
 
@@ -315,6 +353,7 @@ public final class Model {
     private Outcome erase(Event event, List<String> keys) {
         var targets = new LinkedHashSet<Member>();
         stored(event).forEach(member -> targets.addAll(event.onlyNamed() ? List.of(member) : member.profile.all));
+        targets.addAll(targets.stream().flatMap(Member::aliases).toList());
         var heldPartners = new HashSet<String>();
         var others = new HashSet<String>();
         keys.forEach(key -> floors.raise(key, event.ts()));
@@ -352,13 +391,18 @@ public final class Model {
         return event.identifiers().stream().map(spellings::key).distinct().toList();
     }
 
-    private Outcome claim(Event event, List<Pair> pairs) {
+    private Outcome claim(Event event, List<Pair> allPairs) {
         List<Member> named = event.op() == Op.RETRY
                 ? stored(event).toList()
                 : event.identifiers().stream()
                         .map(each -> see(each, event.ts()))
                         .toList();
-        for (Pair pair : pairs) {
+        List<Pair> pairs = new ArrayList<>(event.op() == Op.RETRY ? allPairs : pairsTried(allPairs, named));
+        for (Pair pair : List.copyOf(pairs)) {
+            if (claims.keepsOnlyAMark(pair, event)) {
+                pairs.remove(pair);
+                continue;
+            }
             switch (event.op()) {
                 case LINK -> claims.link(pair, event, named.getFirst());
                 case RELEASE -> claims.release(pair, event.ts());
@@ -373,7 +417,7 @@ public final class Model {
         if (spellings.learn(identifier) || isErased(identifier)) {
             blocks.respell(spellings.key(identifier), identifier);
         }
-        Member member = profiles.see(spellings.key(identifier), shown(identifier));
+        Member member = profiles.see(spellings.key(identifier), shown(identifier), policy.isAlias(identifier));
         member.seen = Math.max(member.seen, ts);
         erased.remove(member.key);
         return member;
@@ -399,8 +443,18 @@ public final class Model {
     }
 
     private Outcome unlink(List<Pair> pairs, Event event) {
-        List<Claim> links =
-                pairs.stream().flatMap(pair -> claims.retract(pair, event)).toList();
+        List<Claim> links = new ArrayList<>();
+        pairs.forEach(pair -> claims.retract(pair, event).forEach(links::add));
+        List<Member> named = stored(event).toList();
+        named.stream()
+                .filter(alias -> alias.isAlias && !event.isOfRevert())
+                .filter(alias -> named.stream()
+                                .filter(other -> other.profile.id == alias.profile.id)
+                                .count()
+                        > 1)
+                .flatMap(alias -> alias.links().stream())
+                .toList()
+                .forEach(link -> links.add(claims.detach(link, event.ts())));
         repair.noteSplit(profiles.disconnect(links), position);
         return new Outcome(Status.APPLIED, Map.of(), pairs.stream().anyMatch(this::inOneProfile));
     }

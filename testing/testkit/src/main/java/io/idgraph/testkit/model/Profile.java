@@ -14,6 +14,7 @@ public final class Profile {
     long id;
     long version;
     int linkedPairs;
+    int aliases;
     Member owner;
 
     /** Its owner before the event under way, or null if that event made it. */
@@ -79,7 +80,11 @@ public final class Profile {
     void add(Member member) {
         all.add(member);
         member.profile = this;
-        countsByType.merge(Identifiers.typeOf(member.key).intern(), 1, Integer::sum);
+        if (member.isAlias) {
+            aliases++;
+        } else {
+            countsByType.merge(Identifiers.typeOf(member.key).intern(), 1, Integer::sum);
+        }
         if (Member.OWNER_FIRST.compare(member, owner) < 0) {
             owner = member;
         }

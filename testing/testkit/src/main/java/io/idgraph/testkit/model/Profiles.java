@@ -70,10 +70,10 @@ final class Profiles {
     }
 
     /** Creates the member, or gives one that was known by its hash its address. */
-    Member see(String key, String name) {
+    Member see(String key, String name, boolean isAlias) {
         Member member = membersByKey.get(key);
         if (member == null) {
-            member = new Member(key, name, births++, nextId++, position);
+            member = new Member(key, name, isAlias, births++, nextId++, position);
             member.profile.add(member);
             membersByKey.put(key, member);
             live.put(member.profile.id, member.profile);
@@ -101,7 +101,7 @@ final class Profiles {
 
     /**
      * Takes the links away, then works out from nothing what is left of each profile that lost one. Returns the members
-     * of those that split.
+     * of those that split, if more than aliases left, but for the aliases that are now alone.
      */
     List<Member> disconnect(Collection<Claim> links) {
         var damaged = new LinkedHashSet<Profile>();
@@ -112,8 +112,11 @@ final class Profiles {
         var split = new ArrayList<Member>();
         for (Profile old : damaged) {
             rebuild(old);
-            if (old.owner.profile.all.size() < old.all.size()) {
-                split.addAll(old.all);
+            List<Member> rest = old.all.stream()
+                    .filter(member -> member.profile.all.size() > member.profile.aliases)
+                    .toList();
+            if (old.owner.profile.all.size() < rest.size()) {
+                split.addAll(rest);
             }
         }
         return split;

@@ -32,7 +32,9 @@ final class Repair {
     }
 
     void suspect(Claim claim) {
-        suspects.addAll(claim.ends());
+        if (!claim.hasAlias()) {
+            suspects.addAll(claim.ends());
+        }
     }
 
     void suspect(Member member) {
@@ -131,6 +133,7 @@ final class Repair {
 
     private List<Event> retries(Policy policy, long position) {
         var due = new LinkedHashSet<>(openHolds(unblocked).toList());
+        split.removeIf(member -> member.isAlias && member.links().isEmpty());
         openHolds(split).filter(claim -> couldLink(claim, policy)).forEach(due::add);
         unblocked.clear();
         split.clear();

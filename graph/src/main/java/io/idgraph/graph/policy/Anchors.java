@@ -1,0 +1,48 @@
+package io.idgraph.graph.policy;
+
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.profile.Seniors.Role;
+
+/**
+ * A link pairs its aliases only with its <i>anchor</i>: the best owner among its other identifiers, and the first of equals.
+ * A set of an event's identifiers has a bit for the place of each.
+ */
+public final class Anchors {
+    private Anchors() {}
+
+    public static int aliasesOf(Limits limits, EventCursor event) {
+        int aliases = 0;
+        for (int i = 0; limits.hasAliasTypes() && i < event.identifierCount(); i++) {
+            aliases |= limits.isOfAliasType(event.array(), event.identifierOffset(i)) ? 1 << i : 0;
+        }
+        return aliases;
+    }
+
+    /** Adds the aliases of a link or release that has no anchor, or loses it. A redelivery would else choose another. */
+    public static int withUnanchored(Limits limits, EventCursor event, int leftOut) {
+        int aliases = limits.hasAliasTypes() && event.op().sees() ? aliasesOf(limits, event) : 0;
+        if (aliases == 0) {
+            return leftOut;
+        }
+        int anchor = -1;
+        for (int i = 0; i < event.identifierCount(); i++) {
+            if ((aliases & 1 << i) == 0
+                    && (anchor < 0
+                            || isBetter(
+                                    event.array(),
+                                    event.identifierOffset(i),
+                                    event.array(),
+                                    event.identifierOffset(anchor)))) {
+                anchor = i;
+            }
+        }
+        return anchor < 0 || (leftOut & 1 << anchor) != 0 ? leftOut | aliases : leftOut;
+    }
+
+    /** Whether the first of two packed identifiers is the better anchor, though the event has it later. */
+    public static boolean isBetter(byte[] one, int offset, byte[] other, int otherOffset) {
+        Role role = Role.of(one, offset);
+        Role rival = Role.of(other, otherOffset);
+        return role.ownsBefore(rival) || (role == Role.EMAIL && rival == Role.OWN_TYPE);
+    }
+}

@@ -1,0 +1,163 @@
+package io.idgraph.graph.rules;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Op;
+import io.idgraph.testkit.model.Policy;
+import io.idgraph.testkit.traffic.Households;
+import io.idgraph.testkit.traffic.TinyWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** Seeded logs whose events also name aliases. The scenarios have the single cases. */
+class AliasesTest {
+    private static final int SEEDS = Integer.getInteger("idgraph.seeds", 60);
+    private static final Set<String> ALIASES = Set.of("legacy", "crm");
+
+    private Random random;
+
+    @Test
+    void householdsGiveWhatTheModelGives() {
+        Set<String> seen = new TreeSet<>();
+        for (int seed = 0; seed < SEEDS * 10; seed++) {
+            ModelComparison comparison = start(seed);
+            Households households = new Households(seed, false);
+            comparison.setPolicy(roomy(households.anyPolicy()).withAliasTypes(ALIASES));
+            for (int step = 0; step < 100; step++) {
+                comparison.apply(List.of(withAliases(next(households, comparison, step))));
+                comparison.repair();
+                comparison.compareReads(households.identifier(), anyAlias());
+                if (random.nextInt(30) == 0) {
+                    comparison.compareState();
+                    comparison.restart();
+                }
+            }
+            finish(comparison, seen);
+        }
+        assertThat(seen).contains("ALIAS_TAKEN", "ALIASES_ALONE", "EXPIRED", "ERASED", "SPLIT");
+    }
+
+    @Test
+    void tinyWorldsGiveWhatTheModelGives() {
+        Set<String> seen = new TreeSet<>();
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ModelComparison comparison = start(seed);
+            TinyWorld world = new TinyWorld(seed, 0, 6 + random.nextInt(30));
+            for (int batch = 0; batch < 40; batch++) {
+                Policy policy = random.nextBoolean() ? TinyWorld.POLICY : Policy.cappedAt(1 + random.nextInt(30));
+                comparison.setPolicy(policy.withAliasTypes(ALIASES));
+                comparison.apply(world.next(1 + random.nextInt(30)).stream()
+                        .map(event -> event.ts() == Event.NO_TS
+                                ? new Event(event.op(), event.id(), 0, event.identifiers())
+                                : event)
+                        .map(this::withAliases)
+                        .toList());
+            }
+            finish(comparison, seen);
+        }
+        assertThat(seen).contains("ALIAS_TAKEN", "PROFILE_SIZE", "TWINS");
+    }
+
+    @Test
+    void theyChangeNoGroupOfTheOtherIdentifiers() {
+        for (int seed = 0; seed < SEEDS * 10; seed++) {
+            ModelComparison plain = start(seed);
+            ModelComparison aliased = start(seed);
+            Households households = new Households(seed, false);
+            Policy policy = roomy(households.anyPolicy());
+            var dice = new Random(seed);
+            List<Event> log = new ArrayList<>();
+            plain.setPolicy(policy);
+            aliased.setPolicy(policy.withAliasTypes(Set.of("legacy")));
+            for (int step = 0; step < 100; step++) {
+                random.setSeed(dice.nextLong());
+                Event event = next(households, plain, step);
+                apply(event, plain);
+                // A copy of an event must stay one, and an erasure of an alias would take its whole profile.
+                random.setSeed(Objects.hash(event.id(), event.identifiers(), seed));
+                log.add(event.op() == Op.LINK || event.op() == Op.UNLINK ? withAliases(event) : event);
+                apply(log.getLast(), aliased);
+                plain.repair();
+                log.addAll(aliased.repair());
+
+                assertThat(groupsOf(aliased)).as("seed %d, %s", seed, log).isEqualTo(groupsOf(plain));
+            }
+            plain.close();
+            aliased.close();
+        }
+    }
+
+    /** A sweep names the held partners that it finds, which include aliases. */
+    private static void apply(Event event, ModelComparison comparison) {
+        comparison.apply(List.of(event));
+        for (String left :
+                event.op() == Op.EXPIRE ? new TreeSet<>(comparison.model.dueUnder(event)) : Set.<String>of()) {
+            Event rest = event.with(event.id(), List.of(left));
+            while (!comparison.model.dueUnder(rest).isEmpty()) {
+                comparison.apply(List.of(comparison.model.withHeldPartners(rest)));
+            }
+        }
+    }
+
+    private static Set<List<String>> groupsOf(ModelComparison comparison) {
+        return comparison.tenant.export().stream()
+                .map(profile -> profile.members().stream()
+                        .map(Identifier::toString)
+                        .filter(text -> !text.startsWith("legacy:"))
+                        .sorted()
+                        .toList())
+                .filter(members -> !members.isEmpty())
+                .collect(toSet());
+    }
+
+    private Event next(Households households, ModelComparison comparison, int step) {
+        return switch (step < 8 ? 9 : random.nextInt(20)) {
+            case 0 -> households.nextErasure();
+            case 1 -> comparison.model.withHeldPartners(households.nextExpiry());
+            default -> households.next();
+        };
+    }
+
+    private Event withAliases(Event event) {
+        List<String> identifiers = new ArrayList<>(event.identifiers());
+        while (identifiers.size() < 16 && random.nextInt(event.op() == Op.LINK ? 2 : 4) == 0) {
+            identifiers.add(anyAlias());
+        }
+        return event.with(event.id(), identifiers);
+    }
+
+    private String anyAlias() {
+        return "legacy:a" + random.nextInt(6);
+    }
+
+    /** The model knows nothing of hubs by their number of partners. */
+    private static Policy roomy(Policy policy) {
+        return policy.maxProfileSize() < Policy.DEFAULT.maxProfileSize() ? Policy.DEFAULT : policy;
+    }
+
+    private ModelComparison start(int seed) {
+        random = new Random(seed);
+        var comparison = new ModelComparison(
+                seed % 3 == 1 ? Keys.colliding(seed, 4) : new Keys(seed), new Memory(), new Random(seed));
+        if (seed % 4 == 3) {
+            comparison.moveGiantLine(1 + seed % 3);
+        }
+        return comparison;
+    }
+
+    private static void finish(ModelComparison comparison, Set<String> seen) {
+        comparison.compareState();
+        comparison.close();
+        seen.addAll(comparison.seen.keySet());
+    }
+}
