@@ -13,7 +13,7 @@ BUCKET_RATIO = 1.05
 COARSE = 5
 
 # They are kept for each period of this length.
-PERIOD_SECONDS = 60
+PERIOD_SECONDS = 20
 
 
 def millis_of(bucket: int) -> float:
