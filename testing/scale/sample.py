@@ -22,6 +22,7 @@ SECTOR_BYTES = 512
 THREAD_KINDS = {
     "lookup": "lookup",
     "http": "http",
+    "trunk": "trunk",
     "disk": "disk",
     "C[12] Compiler": "compiler",
     "GC Thread|VM Thread|Z(Worker|Driver)": "collector",

@@ -134,6 +134,7 @@ class Phase:
             running(rates, f"thread {kind}") for kind in ("compiler", "collector", "other")
         )
         shares["Sending: the node's system calls"] = sum(total(rates, name, " system") for name in serving)
+        shares["Sending: trunk threads"] = running(rates, "thread trunk")
         shares["Sending: the tunnel"] = running(rates, f"process {self.tunnel} ")
         shares["Disk: the node's threads"] = running(rates, "thread disk")
         resting = {

@@ -77,6 +77,11 @@ final class FieldOptions {
     private boolean reconciles;
 
     @Option(
+            names = "--pipeline",
+            description = "Each driver sends its lookups on one connection to each node, without waiting for answers.")
+    private boolean pipeline;
+
+    @Option(
             names = "--warm-up",
             paramLabel = "S",
             description = "Seconds of traffic before the timed ones. Default: ${DEFAULT-VALUE}.")
@@ -196,11 +201,12 @@ final class FieldOptions {
         require(events + lookups > 0, "field traffic needs a --rate or a --lookup-rate above 0");
         require(timeoutMillis == null || timeoutMillis > 0, "--timeout must be above 0");
         require(!(anyNode && javaClient), "the Java client chooses its own nodes, so --any-node does not apply");
+        require(!(pipeline && javaClient), "the Java client has its own connections, so --pipeline does not apply");
         FieldLoad.Way way =
                 javaClient ? FieldLoad.Way.JAVA_CLIENT : anyNode ? FieldLoad.Way.ANY_NODE : FieldLoad.Way.ROUTED;
         return new FieldLoad(
                 new FieldLoad.Writes(events, shape, timeoutMillis == null ? null : Duration.ofMillis(timeoutMillis)),
-                new FieldLoad.Lookups(lookups, !defaultLookups, way),
+                new FieldLoad.Lookups(lookups, !defaultLookups, way, pipeline),
                 new FieldLoad.Schedule(
                         traffic.share().index(),
                         traffic.share().count(),
