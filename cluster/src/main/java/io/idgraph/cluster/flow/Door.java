@@ -41,6 +41,7 @@ public final class Door {
     private final Executor afterPause;
     private final Throughput saved = new Throughput();
     private final BaseLatency latency = new BaseLatency();
+private final Majority inSharedRequests = new Majority();
 
     /** An account is here only while it holds credit or waits. */
     private final Map<String, Line> lines = new HashMap<>();
@@ -173,11 +174,19 @@ public final class Door {
         return requests < REQUESTS_MIN || ((inStepBytes < credit || isProbeDue) && heldBytes < credit + bounds.most());
     }
 
-    /** A tenant that has no neighbours may hold it all. Beside any, it must leave half as much free as it holds. */
+    /**
+     * A tenant that has no neighbours may hold all the credit. One that holds or sends more than they do together must
+     * leave half as much free as it holds, and so gets what they have no use for.
+     */
     private boolean isOverShare(@Nullable String tenant, long credit) {
-        long own = tenant == null ? 0 : bytesByTenant.getOrDefault(tenant, 0L);
+        if (tenant == null) {
+return false;
+}
+long own = bytesByTenant.getOrDefault(tenant, 0L);
         long ofOthers = heldBytes - unsortedBytes - own;
-        return ofOthers > 0 && own > ofOthers && own > credit / 4 && own > 2 * (credit - heldBytes);
+        return ofOthers > 0
+                && own > 2 * (credit - heldBytes)
+                && (own > Math.max(ofOthers, credit / 4) || (own > 0 && inSharedRequests.leadsBy(tenant, credit / 2)));
     }
 
     private long lateMillis() {
@@ -336,9 +345,11 @@ public final class Door {
                     return true;
                 }
                 long partBytes = bytesOf(events);
+                long credit = creditAt(clock.getAsLong());
+                inSharedRequests.count(name, partBytes, unendedBytes - partBytes, credit);
                 // The part itself is nobody's neighbour.
                 unsortedBytes += partBytes;
-                boolean isAdmitted = !isOverShare(name, creditAt(clock.getAsLong()));
+                boolean isAdmitted = !isOverShare(name, credit);
                 unsortedBytes -= partBytes;
                 if (isAdmitted) {
                     tenant = name;
