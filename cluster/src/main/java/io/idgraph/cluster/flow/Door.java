@@ -41,7 +41,7 @@ public final class Door {
     private final Executor afterPause;
     private final Throughput saved = new Throughput();
     private final BaseLatency latency = new BaseLatency();
-private final Majority inSharedRequests = new Majority();
+    private final Majority inSharedRequests = new Majority();
 
     /** An account is here only while it holds credit or waits. */
     private final Map<String, Line> lines = new HashMap<>();
@@ -180,9 +180,9 @@ private final Majority inSharedRequests = new Majority();
      */
     private boolean isOverShare(@Nullable String tenant, long credit) {
         if (tenant == null) {
-return false;
-}
-long own = bytesByTenant.getOrDefault(tenant, 0L);
+            return false;
+        }
+        long own = bytesByTenant.getOrDefault(tenant, 0L);
         long ofOthers = heldBytes - unsortedBytes - own;
         return ofOthers > 0
                 && own > 2 * (credit - heldBytes)

@@ -65,8 +65,8 @@ public final class Gateway {
     private static final long FORMER_HOME_MILLIS = 1_000;
 
     /**
-     * Longer than a busy cluster takes, since a part that is asked for by itself costs a call. Shorter than the write
-     * window's target, or one slow tenant's neighbours would pass for an overloaded cluster.
+     * Longer than a busy cluster takes, since a part that is asked for by itself costs a call. Shorter than
+     * {@link ShardCredit#SHARED_PATIENCE_MILLIS}, or one slow tenant's neighbours would pass for late.
      */
     private static final long PATIENCE_MILLIS_MAX = 300;
 
