@@ -250,8 +250,8 @@ final class Linker {
     private Claim linkAgain(EventCursor link, End a, End b, Claim before) {
         Proof proof = home.edition().proofOf(link.is(Flags.CONFIRMED));
         // A fast clock makes no later day, and nor does a new stamp.
-        boolean wouldConfirm =
-                before.isHeld() && !before.is(LinkFlags.CONFIRMED) && Marks.isLaterDay(link.ts(), before.mark());
+        boolean wouldConfirm = proof == Proof.LATER_DAY
+                && before.isHeld() && !before.is(LinkFlags.CONFIRMED) && Marks.isLaterDay(link.ts(), before.mark());
         long sureTs = link.is(Flags.UNSURE) || (wouldConfirm && isResent(link)) ? before.mark() : link.ts();
         Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, proof));
         boolean isNews = link.ts() > before.mark()
