@@ -251,7 +251,9 @@ final class Linker {
         Proof proof = home.edition().proofOf(link.is(Flags.CONFIRMED));
         // A fast clock makes no later day, and nor does a new stamp.
         boolean wouldConfirm = proof == Proof.LATER_DAY
-                && before.isHeld() && !before.is(LinkFlags.CONFIRMED) && Marks.isLaterDay(link.ts(), before.mark());
+                && before.isHeld()
+                && !before.is(LinkFlags.CONFIRMED)
+                && Marks.isLaterDay(link.ts(), before.mark());
         long sureTs = link.is(Flags.UNSURE) || (wouldConfirm && isResent(link)) ? before.mark() : link.ts();
         Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, proof));
         boolean isNews = link.ts() > before.mark()

@@ -387,7 +387,11 @@ public class Slice implements AutoCloseable {
     }
 
     public void putRecord(Table table, long key, ByteWriter record) {
-        store.put(table, key, record.array(), 0, record.size());
+        putRecord(table, key, record.array(), 0, record.size());
+    }
+
+    public void putRecord(Table table, long key, byte[] source, int offset, int length) {
+        store.put(table, key, source, offset, length);
     }
 
     public void deleteRecord(Table table, long key) {

@@ -147,7 +147,7 @@ public final class Home implements AutoCloseable {
     }
 
     public long prefetchParts() {
-        return counters.prefetch() + eventTimes.prefetch();
+        return counters.prefetch() + eventTimes.prefetch() + recentLinks.prefetch();
     }
 
     /** The same for a new link. */

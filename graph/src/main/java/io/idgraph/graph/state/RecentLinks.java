@@ -7,6 +7,7 @@ import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 import java.util.Arrays;
 
 /**
@@ -18,6 +19,7 @@ public final class RecentLinks {
     private static final Table BLOCKS = Table.HELD;
 
     private static final int PER_BLOCK = 32;
+    private static final int BLOCK_BYTES = PER_BLOCK * Long.BYTES;
     private static final int BLOCKS_PER_LANE = 32;
     public static final int PER_LANE = PER_BLOCK * BLOCKS_PER_LANE;
     private static final int LANES_MIN = 8;
@@ -26,7 +28,7 @@ public final class RecentLinks {
     private final Slice kept;
     private final Keys keys;
     private final Counters counters;
-    private long[] openBlocks = {};
+    private byte[] openBlocks = {};
 
     /** For each lane, its next place in the ring. */
     private int[] places = {};
@@ -50,13 +52,10 @@ public final class RecentLinks {
         long hash = hashOf(event);
         int lane = (int) hash & (places.length - 1);
         int place = places[lane];
-        openBlocks[lane * PER_BLOCK + place % PER_BLOCK] = hash;
-        places[lane] = (place + 1) % PER_LANE;
-        if (places[lane] % PER_BLOCK == 0) {
-            kept.putRecord(
-                    BLOCKS,
-                    keyOf(lane, place / PER_BLOCK),
-                    writeOpen(lane, PER_BLOCK, new ByteWriter(PER_BLOCK * Long.BYTES)));
+        LittleEndian.putLong(openBlocks, lane * BLOCK_BYTES + openBytes(lane), hash);
+        places[lane] = (place + 1) & (PER_LANE - 1);
+        if (openBytes(lane) == 0) {
+            kept.putRecord(BLOCKS, keyOf(lane, place / PER_BLOCK), openBlocks, lane * BLOCK_BYTES, BLOCK_BYTES);
         }
     }
 
@@ -77,13 +76,18 @@ public final class RecentLinks {
     }
 
     long bytes() {
-        return (long) Long.BYTES * openBlocks.length;
+        return openBlocks.length;
+    }
+
+    /** See {@code Prefetch}. A link then waits for no miss, since it only stores to its block. */
+    int prefetch() {
+        return places.length + openBlocks.length;
     }
 
     void writeTo(ByteWriter out) {
         out.varint(places.length);
         for (int lane = 0; lane < places.length; lane++) {
-            writeOpen(lane, places[lane] % PER_BLOCK, out.varint(places[lane]));
+            out.varint(places[lane]).raw(openBlocks, lane * BLOCK_BYTES, openBytes(lane));
         }
     }
 
@@ -91,35 +95,33 @@ public final class RecentLinks {
         resize(in.count());
         for (int lane = 0; lane < places.length; lane++) {
             places[lane] = in.smallVarint();
-            for (int i = 0; i < places[lane] % PER_BLOCK; i++) {
-                openBlocks[lane * PER_BLOCK + i] = in.i64();
-            }
+            System.arraycopy(in.array(), in.skip(openBytes(lane)), openBlocks, lane * BLOCK_BYTES, openBytes(lane));
         }
     }
 
     private int countIn(int lane, long hash) {
-        int count = 0;
-        for (int i = 0; i < places[lane] % PER_BLOCK; i++) {
-            count += openBlocks[lane * PER_BLOCK + i] == hash ? 1 : 0;
-        }
+        int count = countIn(new ByteReader(openBlocks, lane * BLOCK_BYTES, openBytes(lane)), hash);
         for (int block = 0; block < BLOCKS_PER_LANE; block++) {
-            for (ByteReader in = kept.record(BLOCKS, keyOf(lane, block)); in.hasMore(); ) {
-                count += in.i64() == hash ? 1 : 0;
-            }
+            count += countIn(kept.record(BLOCKS, keyOf(lane, block)), hash);
         }
         return count;
     }
 
-    private ByteWriter writeOpen(int lane, int count, ByteWriter out) {
-        for (int i = 0; i < count; i++) {
-            out.i64(openBlocks[lane * PER_BLOCK + i]);
+    private static int countIn(ByteReader block, long hash) {
+        int count = 0;
+        while (block.hasMore()) {
+            count += block.i64() == hash ? 1 : 0;
         }
-        return out;
+        return count;
+    }
+
+    private int openBytes(int lane) {
+        return (places[lane] & (PER_BLOCK - 1)) * Long.BYTES;
     }
 
     private void resize(int lanes) {
         places = Arrays.copyOf(places, lanes);
-        openBlocks = Arrays.copyOf(openBlocks, lanes * PER_BLOCK);
+        openBlocks = Arrays.copyOf(openBlocks, lanes * BLOCK_BYTES);
     }
 
     private long hashOf(EventCursor link) {
