@@ -40,8 +40,12 @@ If a horizon or a floor leaves the anchor out, its aliases are left out as well.
 `device, cookie, alias` after the device's expiry would have attached the alias to the cookie. They are bits of the same
 set as the rest that is left out, so each fast path for repeats declines them without knowing of aliases.
 
+An alias that expires with its anchor has no horizon of its own. The first version let a redelivery of its other, retracted pair
+create it again, alone, which was thought harmless. The simulator's check of Once refused that at seed 26. The scenario written
+for it showed worse: the new member knew nothing of its former partner, so the retraction was not even read, and the pair linked.
+Now an alias's retraction is always read once anything expires, and only a pair that counts creates an alias.
+
 ## Left as it is
 
 - An expiry cannot read the other end of an alias's held pair, so such an alias stays, alone.
-- After an alias has expired with its anchor, a redelivery of its second pair brings it back alone. It joins nobody.
 - A link of three or more identifiers with an alias is never a repeat, since it lacks pairs, and takes the full path.

@@ -56,6 +56,14 @@ public final class Workspace {
         }
     }
 
+    /** Drops an end that does not exist. */
+    public void leaveOut(int end) {
+        endCount--;
+        for (int i = end; i < endCount; i++) {
+            ObjectArrays.swap(ends, i, i + 1);
+        }
+    }
+
     /** Looks up one identifier, in place of an event's. */
     public End load(Identifier identifier) {
         draftCount = 0;

@@ -60,10 +60,22 @@ final class Claims {
     PairRecord retraction(End a, End b, @Nullable Claim claim) {
         // An end that has been removed since knows nothing of the pair.
         boolean hasFloor = claim == null && (hasFloor(a) || hasFloor(b));
-        PairRecord stored = storedRetraction(a, b, claim, hasFloor || horizonOf(a, b) != Marks.NONE);
+        PairRecord stored = storedRetraction(
+                a,
+                b,
+                claim,
+                hasFloor
+                        || horizonOf(a, b) != Marks.NONE
+                        || mayHaveLeftWithItsAnchor(a)
+                        || mayHaveLeftWithItsAnchor(b));
         byte[] concealed = hasFloor && !stored.isStored() ? read(a, b, nameOfPast(a, b)) : null;
         stored = concealed == null ? stored : Claim.pastIn(concealed);
         return stored.isStored() && hasLapsed(a, b, stored) ? PairRecord.NEVER_SEEN : stored;
+    }
+
+    private boolean mayHaveLeftWithItsAnchor(End end) {
+        return home.limits().isOfAliasType(end.array, end.offset)
+                && !home.horizons().isEmpty();
     }
 
     /** Frees the record of a retraction that counts for nothing any more. The pair must have no claim. */

@@ -75,11 +75,11 @@ final class Linker {
     /** Applies the event that is in the workspace. */
     void apply(EventCursor event) {
         isResent = null;
+        anyStale = event.op() == Op.LINK && home.limits().hasAliasTypes() && leaveOutStaleAliases(event);
         if (event.op() != Op.RETRY) {
             merger.seeEnds(event);
         }
         anyHeld = false;
-        anyStale = false;
         isEffective = false;
         applyToPairsAfter(event, 0, 0);
     }
@@ -127,10 +127,34 @@ final class Linker {
 
     /** An alias that can link is alone, so its merge never pauses. */
     private void pairWithAnchor(EventCursor event, int alias) {
+        int anchor = anchor();
+        if (anchor >= 0) {
+            tryPair(event, Math.min(alias, anchor), Math.max(alias, anchor));
+        }
+    }
+
+    /** No horizon keeps out an alias that has expired with its anchor, so only a pair that counts may create one. */
+    private boolean leaveOutStaleAliases(EventCursor link) {
+        int before = workspace.endCount();
+        for (int i = before - 1; i >= 0; i--) {
+            End end = workspace.end(i);
+            int anchor = !end.exists() && isAlias(end) ? anchor() : -1;
+            if (anchor >= 0
+                    && link.ts()
+                            <= claims.retraction(end, workspace.end(anchor), null)
+                                    .mark()) {
+                workspace.leaveOut(i);
+            }
+        }
+        return workspace.endCount() < before;
+    }
+
+    /** Its place in the workspace, or -1. */
+    private int anchor() {
         int anchor = -1;
         for (int i = 0; i < workspace.endCount(); i++) {
             End end = workspace.end(i);
-            if (!end.isAlias()
+            if (!isAlias(end)
                     && (anchor < 0
                             || Anchors.isBetter(
                                     end.array,
@@ -140,9 +164,11 @@ final class Linker {
                 anchor = i;
             }
         }
-        if (anchor >= 0) {
-            tryPair(event, Math.min(alias, anchor), Math.max(alias, anchor));
-        }
+        return anchor;
+    }
+
+    private boolean isAlias(End end) {
+        return end.exists() ? end.isAlias() : home.limits().isOfAliasType(end.array, end.offset);
     }
 
     /** An alias's further pair within its profile must not link when it is redelivered after a split or an unlink. */

@@ -58,8 +58,12 @@ final class Claims {
         return first == null ? null : first.claims.get(profiles.find(keys.weaker()));
     }
 
+    boolean isStale(Pair keys, Event link) {
+        return link.ts() <= retractionOf(keys).mark();
+    }
+
     void link(Pair keys, Event link, Member subject) {
-        if (link.ts() <= retractionOf(keys).mark()) {
+        if (isStale(keys, link)) {
             return;
         }
         Claim claim = find(keys);

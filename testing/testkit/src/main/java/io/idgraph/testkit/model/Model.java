@@ -276,11 +276,20 @@ public final class Model {
                     barred.isEmpty() ? Status.ALIASES_ALONE : expired.equals(barred) ? Status.EXPIRED : Status.ERASED;
             return new Outcome(status, Map.of(), false, ignored);
         }
-        Event rest = counted.equals(event.identifiers())
+        String anchor = spellings.key(anchorAmong(counted.stream().filter(each -> !policy.isAlias(each)))
+                .orElseThrow());
+        List<String> fresh = counted.stream()
+                .filter(each -> event.op() != Op.LINK
+                        || !policy.isAlias(each)
+                        || find(each) != null
+                        || !claims.isStale(Pair.of(anchor, each), event))
+                .toList();
+        Event rest = fresh.equals(event.identifiers())
                 ? event
-                : new Event(event.op(), event.id(), event.ts(), counted, event.confirmed());
+                : new Event(event.op(), event.id(), event.ts(), fresh, event.confirmed());
         Outcome outcome = claim(rest, Event.pairsOf(keysOf(rest)));
-        return new Outcome(outcome.status(), outcome.held(), false, ignored);
+        boolean isStale = outcome.status() == Status.APPLIED && fresh.size() < counted.size();
+        return new Outcome(isStale ? Status.STALE : outcome.status(), outcome.held(), false, ignored);
     }
 
     private static Optional<String> anchorAmong(Stream<String> strongestFirst) {
