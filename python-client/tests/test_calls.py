@@ -59,6 +59,14 @@ def test_a_lookup_lists_some_members_or_picks_one_profile(shop: Tenant) -> None:
         shop.resolve("cookie:c", types="device")
 
 
+def test_the_audit_names_the_actor(cluster: Cluster, shop: Tenant) -> None:
+    with Client(cluster.urls, cluster.key, actor="grace") as client:
+        client.tenant(shop.name).erase("login:ada", id="e1")
+        page = client.audit(tenant=shop.name, start=0)
+    assert [(entry.action, entry.actor) for entry in page.entries][-1] == ("erase", "grace")
+    assert (page.cursor, page.missing_nodes) == (None, ())
+
+
 def test_an_erasures_options_reach_the_node(shop: Tenant) -> None:
     erase = Event.erase("cookie:c1", id="e1", scope="identifier", suppress=True)
     results = shop.send([link("login:ada", "cookie:c1"), erase, Event.link("cookie:c1", ts=datetime.now(UTC))])

@@ -1,6 +1,6 @@
 """The client of idgraph, a distributed identity graph. Begin with `Client`."""
 
-from ._answers import Change, ChangePage, HeldPair, Ignored, Match, Profile, Result
+from ._answers import AuditEntry, AuditPage, Change, ChangePage, HeldPair, Ignored, Match, Profile, Result
 from ._client import Client
 from ._errors import IdgraphError, SendError
 from ._event import Event
@@ -8,6 +8,8 @@ from ._sender import Sender
 from ._tenant import Tenant
 
 __all__ = [
+    "AuditEntry",
+    "AuditPage",
     "Change",
     "ChangePage",
     "Client",

@@ -72,6 +72,29 @@ class Change(Struct, frozen=True, rename={"from_ids": "from", "to_ids": "to"}):
     redirects: dict[str, str | None] = field(default_factory=dict)
 
 
+class AuditEntry(Struct, frozen=True):
+    """One call, or its events of one op and tenant. `at` is in epoch milliseconds."""
+
+    at: int
+    id: str
+    node: str
+    key_id: str
+    key_name: str | None
+    tenant: str | None
+    action: str
+    count: int
+    status: str
+    actor: str | None
+
+
+class AuditPage(Struct, frozen=True):
+    """`cursor` is None at the end. Each entry is on two nodes, so with two `missing_nodes` some may be missing."""
+
+    entries: tuple[AuditEntry, ...]
+    cursor: str | None
+    missing_nodes: tuple[str, ...]
+
+
 class ChangePage(Struct, frozen=True):
     changes: tuple[Change, ...]
     cursor: str

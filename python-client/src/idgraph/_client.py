@@ -8,7 +8,7 @@ from typing import Any, Literal, Self
 
 import msgspec
 
-from ._answers import Result
+from ._answers import AuditPage, Result
 from ._caller import Call, Caller, Kind
 from ._event import Event
 from ._lookups import Lookups
@@ -37,6 +37,7 @@ class Client:
         retry_for: The seconds for which a call is repeated. One that could undo later calls and is left in doubt
             raises only once it has expired, which takes 8 seconds more, and longer for a large body.
         route: Whether to call the nodes that hold a tenant. Turn it off behind a load balancer.
+        actor: On whose behalf it acts. The audit keeps that, so it must not be a customer.
     """
 
     def __init__(
@@ -49,18 +50,21 @@ class Client:
         timeout: float = 10,
         retry_for: float = 60,
         route: bool = True,
+        actor: str | None = None,
     ) -> None:
         seeds = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
         if not all(map(_URL.fullmatch, seeds)) or len({seed.partition(":")[0] for seed in seeds}) != 1:
             raise ValueError("give URLs such as https://host:7400, all with the same scheme")
         if not re.fullmatch("[!-~]+", key.strip()):
             raise ValueError("a key is one word of ASCII characters")
+        if actor is not None and not re.fullmatch("[ -~]{1,200}", actor):
+            raise ValueError("an actor is 1 to 200 printable ASCII characters")
         if consistency not in ("latest", "session"):
             raise ValueError("consistency is 'latest' or 'session'")
         if timeout <= 0 or retry_for <= 0:
             raise ValueError("timeout and retry_for must be positive")
         tls = ssl.create_default_context(cafile=ca_file) if seeds[0].startswith("https:") else None
-        self._transport = Transport(key.strip(), tls)
+        self._transport = Transport(key.strip(), tls, actor)
         self._caller = Caller(Router(self._transport, seeds, route), timeout, retry_for)
         self._positions = Positions(consistency == "session")
         self._writer = Writer(self._caller, self._positions)
@@ -113,6 +117,13 @@ class Client:
         is_read = method == "GET" or _POSTED_READ.fullmatch(path)
         call = Call(request) if is_read else pinned(self._caller, Call(request, Kind.ADMINISTRATIVE))
         return self._caller.call(call).value
+
+    def audit(
+        self, *, tenant: str | None = None, start: int | None = None, end: int | None = None, cursor: str | None = None
+    ) -> AuditPage:
+        """A page of who did what besides linking, between two epoch milliseconds. It needs the cluster's admin key."""
+        query: Query = {"tenant": tenant, "from": start, "to": end, "cursor": cursor}
+        return msgspec.convert(self.call("GET", "/v1/audit", query=query), AuditPage)
 
     def refresh_routes(self) -> None:
         """Fetches the routes now. The client does so in the background every 5 seconds while it is in use."""

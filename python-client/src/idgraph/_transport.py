@@ -55,8 +55,10 @@ class _Rejection(msgspec.Struct):
 
 
 class Transport:
-    def __init__(self, key: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, key: str, tls: ssl.SSLContext | None, actor: str | None = None) -> None:
         self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
+        if actor is not None:
+            self._headers["Idgraph-Actor"] = actor
         self._tls = tls
         self._idle: dict[tuple[int, str, bool], list[HTTPConnection]] = {}
 

@@ -74,6 +74,7 @@ final class Http {
     private final @Nullable SSLContext tls;
     private final Dialer.Resolver resolver;
     private final String authorization;
+    private final @Nullable String actor;
     private final Duration timeout;
     private final Map<URI, ConnectionPool> pools = new ConcurrentHashMap<>();
     private final Map<Account, AtomicInteger> abandoned = new ConcurrentHashMap<>();
@@ -83,6 +84,11 @@ final class Http {
     }
 
     Http(String key, @Nullable SSLContext tls, Duration timeout, Dialer.Resolver resolver) {
+        this(key, null, tls, timeout, resolver);
+    }
+
+    Http(String key, @Nullable String actor, @Nullable SSLContext tls, Duration timeout, Dialer.Resolver resolver) {
+        this.actor = actor;
         this.tls = tls;
         this.resolver = resolver;
         this.authorization = "Bearer " + key;
@@ -176,6 +182,9 @@ final class Http {
         ClassicHttpRequest message = new BasicClassicHttpRequest(request.method(), null, null, target);
         message.addHeader(HttpHeaders.AUTHORIZATION, authorization);
         message.addHeader(HttpHeaders.USER_AGENT, "idgraph-java");
+        if (actor != null) {
+            message.addHeader("Idgraph-Actor", actor);
+        }
         if (request.body().length > 0 || !request.method().equals("GET")) {
             message.addHeader(HttpHeaders.CONTENT_TYPE, "application/json");
             message.addHeader(HttpHeaders.CONTENT_LENGTH, request.body().length);

@@ -1,9 +1,11 @@
 package io.idgraph.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,7 +22,7 @@ public final class IdgraphClient {
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
 
     private IdgraphClient(Builder settings) {
-        Http http = new Http(settings.key, settings.tls, settings.timeout);
+        Http http = new Http(settings.key, settings.actor, settings.tls, settings.timeout, InetAddress::getAllByName);
         Router router = new Router(http, settings.urls, settings.routeToLeaders);
         RetryPolicy policy = new RetryPolicy(settings.timeout, settings.retryFor, settings.onRetry);
         this.caller = new Caller(http, router, policy);
@@ -125,6 +127,16 @@ public final class IdgraphClient {
         return new Restore(caller, url);
     }
 
+    /** A page of who did what besides linking. Null arguments leave nothing out. It needs the cluster's admin key. */
+    public AuditPage audit(
+            @Nullable String tenant, @Nullable Instant from, @Nullable Instant to, @Nullable String cursor) {
+        Request request = Request.get("v1", "audit")
+                .with("tenant", tenant)
+                .with("from", from)
+                .with("to", to);
+        return caller.call(request.with("cursor", cursor), AuditPage.class);
+    }
+
     public Census census() {
         return caller.call(Request.get("v1", "cluster", "census"), Census.class);
     }
@@ -157,6 +169,7 @@ public final class IdgraphClient {
     public static final class Builder {
         private final List<URI> urls;
         private final String key;
+        private @Nullable String actor;
         private @Nullable SSLContext tls;
         private Duration timeout = Http.ANSWER_TIME;
         private Duration hedgeAfter = Duration.ofMillis(10);
@@ -217,6 +230,15 @@ public final class IdgraphClient {
         /** Turn this off to use only the given URLs, as behind a load balancer. */
         public Builder routeToLeaders(boolean enabled) {
             this.routeToLeaders = enabled;
+            return this;
+        }
+
+        /** Says on whose behalf it acts, such as an employee's name. The audit keeps that, so it must not be a customer's. */
+        public Builder actor(String name) {
+            if (!name.matches("[ -~]{1,200}")) {
+                throw new IllegalArgumentException("an actor is 1 to 200 printable ASCII characters");
+            }
+            this.actor = name;
             return this;
         }
 

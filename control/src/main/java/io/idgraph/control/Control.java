@@ -234,6 +234,11 @@ public final class Control {
         meter.measureMemoryBy(source);
     }
 
+    /** While the source says that the node holds audit entries, it is not retired unless it is down. */
+    public void reportAudit(BooleanSupplier holdsAny) {
+        heartbeats.reportAudit(holdsAny);
+    }
+
     /** This node's own. */
     public List<Problem> problems() {
         return problems.all();

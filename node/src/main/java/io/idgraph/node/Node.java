@@ -20,9 +20,11 @@ import io.idgraph.backup.snapshot.SnapshotTaker;
 import io.idgraph.backup.snapshot.SnapshotUploads;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
+import io.idgraph.cluster.api.AuditService;
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Metering;
+import io.idgraph.cluster.audit.Audit;
 import io.idgraph.cluster.cold.ColdStore;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.deletion.HomeEnds;
@@ -97,6 +99,7 @@ public final class Node {
     private final Backups backups;
     private final Gateway gateway;
     private final Meters meters;
+    private final Audit audit;
     private final Sequencers sequencers;
 
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
@@ -213,6 +216,9 @@ public final class Node {
         var comparisons = new Comparisons(loop, calls, shards);
         comparisons.start();
         control.reportProblems(comparisons::problems);
+        audit = new Audit(platform, calls, control.directory(), self, settings.auditBytes());
+        control.reportProblems(audit::problems);
+        control.reportAudit(audit::holdsAny);
         control.reportMemory(capacity::memory);
         control.reportProblems(capacity::problems);
         control.reportProblems(setAside::problems);
@@ -241,6 +247,10 @@ public final class Node {
 
     public Identity identity() {
         return control.identity();
+    }
+
+    public AuditService audit() {
+        return audit;
     }
 
     public Metering metering() {

@@ -7,6 +7,7 @@ import static io.idgraph.node.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.idgraph.cluster.api.AuditEntry;
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.IdentityService;
@@ -387,6 +388,21 @@ class CallFuzzTest {
         add(
                 Method.NOTE_DEBT,
                 new ByteWriter().varint(tenant.id()).u8(0).varint(100).varint(3_000));
+        var audited = new AuditEntry(1_800_000_000_000L, 7, "shop", 1, "ok", "\"action\":\"erase\"");
+        add(
+                Method.APPEND_AUDIT,
+                new ByteWriter()
+                        .u8(0)
+                        .varint(20_833)
+                        .blob(audited.writeLine(new ByteWriter()).toBytes()));
+        add(
+                Method.READ_AUDIT,
+                new ByteWriter()
+                        .optionalString("shop")
+                        .i64(0)
+                        .i64(0)
+                        .varint(Long.MAX_VALUE)
+                        .varint(9));
         add(Method.PING, new ByteWriter().u8(0));
         add(
                 Method.RELAY,

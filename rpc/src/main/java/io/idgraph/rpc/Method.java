@@ -95,7 +95,9 @@ public enum Method {
     REPORT_LOOKUP_RANGES,
     CONFIRM_SNAPSHOT,
     CLAIM_VIEWS,
-    DELIVER_EARLY_WRITE_SET;
+    DELIVER_EARLY_WRITE_SET,
+    APPEND_AUDIT,
+    READ_AUDIT;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

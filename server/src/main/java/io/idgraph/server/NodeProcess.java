@@ -279,6 +279,7 @@ public final class NodeProcess implements AutoCloseable {
                 node.administration(),
                 node.backups(),
                 node.metering(),
+                node.audit(),
                 new LoopHealth(node.health(), running),
                 credentials.adminKeys(),
                 options.openMetrics());

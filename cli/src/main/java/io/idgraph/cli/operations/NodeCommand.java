@@ -98,6 +98,13 @@ public final class NodeCommand implements Callable<Integer> {
     private @Nullable Long eventsKept;
 
     @Option(
+            names = "--audit-size",
+            paramLabel = "SIZE",
+            converter = ByteSize.class,
+            description = "How much of its disk the audit may take before the oldest entries go. Default: 1g.")
+    private @Nullable Long auditBytes;
+
+    @Option(
             names = "--copy-profiles-up-to",
             paramLabel = "MEMBERS",
             description = "Tenants that spread from now on keep the answers for profiles of this size where lookups "
@@ -213,6 +220,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .withSyncIntervalMillis(syncIntervalMillis)
                 .withLongestBeatMillis(beatMillis);
         NodeSettings settings = eventsKept == null ? paced : paced.withLogOf(eventsKept);
+        settings = auditBytes == null ? settings : settings.withAuditBytes(auditBytes);
         settings = copiedProfileSizeMax == null ? settings : settings.withCopiedProfileSizeMax(copiedProfileSizeMax);
         return rebuildAfterSeconds == null
                 ? settings

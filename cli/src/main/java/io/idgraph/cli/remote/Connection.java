@@ -51,6 +51,13 @@ public final class Connection {
             description = "Call only the given URLs, as behind a proxy. Default: whether IDGRAPH_NO_ROUTES is set.")
     private boolean ignoresRoutes;
 
+    @Option(
+            names = "--actor",
+            order = 104,
+            paramLabel = "NAME",
+            description = "Who is acting, for the audit. Default: IDGRAPH_ACTOR.")
+    private @Nullable String actor;
+
     @Mixin
     private DirectoryOption local = new DirectoryOption();
 
@@ -94,6 +101,7 @@ public final class Connection {
     public IdgraphClient.Builder builder() throws IOException {
         IdgraphClient.Builder builder = IdgraphClient.builder(urls(), key())
                 .routeToLeaders(!ignoresRoutes && exported("IDGRAPH_NO_ROUTES").isEmpty());
+        Optional.ofNullable(actor).or(() -> exported("IDGRAPH_ACTOR")).ifPresent(builder::actor);
         Path authority = caFile();
         return authority == null ? builder : builder.caFile(authority);
     }

@@ -38,6 +38,9 @@ public interface Directory {
     /** Gives the nodes that have not confirmed the change. Does nothing if the tenant is gone. */
     CompletableFuture<List<String>> setQuota(int tenant, Quota change, TimeLimit call);
 
+    /** The first loop of each node that is neither leaving nor gone. */
+    List<NodeInfo> activeNodes();
+
     /** How many loops the cluster's nodes have in all. */
     int loopCount();
 

@@ -41,7 +41,10 @@ public enum Feature {
     TERM_SURVEYS(Levels.THIRD),
 
     /** A slice's leader holds a write set that comes early, so the deliveries of a tenant's epochs can overlap. */
-    OVERLAPPING_DELIVERIES(Levels.THIRD);
+    OVERLAPPING_DELIVERIES(Levels.THIRD),
+
+    /** Nodes keep an audit and copy its entries to each other, and a heartbeat says whether its node holds any. */
+    AUDIT(Levels.THIRD);
 
     private final int since;
 

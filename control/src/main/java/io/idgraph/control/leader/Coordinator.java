@@ -368,7 +368,12 @@ public final class Coordinator {
         });
     }
 
-    private void record(List<Change> changes) {
+    /** A node's retirement is planned again until it has handed on its audit entries. */
+    private void record(List<Change> planned) {
+        List<Change> changes = planned.stream()
+                .filter(change -> !(change instanceof Change.NodeRetired(String node, boolean _)
+                        && reports.holdsAudit(node, loop.millis())))
+                .toList();
         if (!changes.isEmpty()) {
             changes.forEach(change -> LOG.info("{}", change));
             await(commit(changes));

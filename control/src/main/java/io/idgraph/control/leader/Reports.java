@@ -189,6 +189,14 @@ final class Reports {
                 > 1;
     }
 
+    /** Whether this loop's node has yet to hand on its audit entries, and may still do so. */
+    boolean holdsAudit(String loop, long now) {
+        String node = LoopIds.nodeOf(loop);
+        Heard last = heard.get(node);
+        Health health = healthOf(node, now);
+        return last != null && last.report().holdsAudit() && health != Health.DOWN && health != Health.GONE;
+    }
+
     private Health healthOf(String node, long now) {
         Heard last = heard.get(node);
         if (last != null && isRecent(last, now)) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     highest there is if it lacked the node, or the disk had yet to join
  * @param startedAfterRetirement whether this process has only ever found its ID retired
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
+ * @param holdsAudit whether it has audit entries that it has not handed on. Since level 3
  * @param controlGeneration the control group's, as the node's copy of the catalog has it
  *
  * @param load sent only now and then
@@ -26,6 +27,7 @@ public record Report(
         OptionalLong incarnation,
         long activeAtStart,
         boolean startedAfterRetirement,
+        boolean holdsAudit,
         boolean healthy,
         List<Lead> leads,
         List<Problem> problems,
@@ -34,6 +36,9 @@ public record Report(
         @Nullable NodeLoad load) {
     /** The kind of problem for which the control leader rebuilds a node's replicas, as if it were silent. */
     public static final String DISK_FAILED = "disk_failed";
+
+    /** Comes before a boolean, which cannot have this value. */
+    private static final int HOLDS_AUDIT = 2;
 
     /** The kind for which the control leader moves no tenant to a shard that has two such nodes. */
     public static final String DISK_LOW = "disk_low";
@@ -71,6 +76,7 @@ public record Report(
                 in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty(),
                 in.varint(),
                 in.bool(),
+                in.skipIf(HOLDS_AUDIT),
                 in.bool(),
                 in.list(lead -> new Lead(
                         lead.smallVarint(),
@@ -88,7 +94,8 @@ public record Report(
         info.writeTo(out);
         out.bool(incarnation.isPresent());
         incarnation.ifPresent(out::i64);
-        out.varint(activeAtStart).bool(startedAfterRetirement).bool(healthy);
+        out.varint(activeAtStart).bool(startedAfterRetirement);
+        (holdsAudit ? out.u8(HOLDS_AUDIT) : out).bool(healthy);
         out.list(
                 leads,
                 (lead, item) -> item.varint(lead.group())
@@ -106,6 +113,7 @@ public record Report(
                 incarnation,
                 activeAtStart,
                 startedAfterRetirement,
+                holdsAudit,
                 healthy,
                 leads,
                 problems,

@@ -37,6 +37,7 @@ public final class Heartbeats {
     private final Problems problems;
     private final LoadMeter meter;
     private final PeerNews news;
+    private BooleanSupplier holdsAudit = () -> false;
     private BooleanSupplier steady = () -> false;
     private boolean joined;
     private volatile boolean up;
@@ -67,6 +68,10 @@ public final class Heartbeats {
         nextBeat = loop.millis();
         nextLoads = nextBeat;
         restEnd = nextBeat;
+    }
+
+    public void reportAudit(BooleanSupplier source) {
+        holdsAudit = source;
     }
 
     public void start(LocalReplicas replicas, BooleanSupplier isSteady) {
@@ -131,6 +136,7 @@ public final class Heartbeats {
         Report report = replicas.report(
                 // A cluster's first shards go to nodes that are up, and no node is steady before there are shards.
                 steady.getAsBoolean() || catalog.openShards().size() < Sizing.SHARDS_MIN,
+                holdsAudit.getAsBoolean(),
                 this::isKnownToBeLed,
                 problems.reported());
         up = joined && report.healthy();

@@ -4,6 +4,7 @@ import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.Deletions;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.Quota;
 import io.idgraph.control.api.StandIns;
 import io.idgraph.control.api.TenantEntry;
@@ -16,6 +17,7 @@ import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -91,6 +93,14 @@ public final class LocalDirectory implements Directory {
     @Override
     public int level() {
         return copy.catalog().level();
+    }
+
+    @Override
+    public List<NodeInfo> activeNodes() {
+        return copy.catalog().nodes().stream()
+                .filter(loop -> loop.isActive() && LoopIds.isFirst(loop.id()))
+                .map(NodeEntry::info)
+                .toList();
     }
 
     @Override

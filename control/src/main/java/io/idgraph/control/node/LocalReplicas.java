@@ -57,7 +57,7 @@ public final class LocalReplicas {
     }
 
     /** @param steady whether the node has caught up since its start, and is not about to stop */
-    Report report(boolean steady, IntPredicate isLed, List<Problem> problems) {
+    Report report(boolean steady, boolean holdsAudit, IntPredicate isLed, List<Problem> problems) {
         Member member = replicas.self();
         // A replica that is to leave counts too, since it is one of the three until its successor has the data.
         boolean complete = copy.ownGroups().stream().allMatch(shard -> !shard.open() || isCaughtUp(shard.id(), isLed));
@@ -66,6 +66,7 @@ public final class LocalReplicas {
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
                 copy.activeAtStart(),
                 copy.startedAfterRetirement(),
+                holdsAudit,
                 steady && member != null && complete && replicas.canWrite() && !hasFailedDisk(),
                 led().stream()
                         .map(group -> new Report.Lead(

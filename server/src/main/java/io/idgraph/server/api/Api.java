@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.cluster.api.AuditService;
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Metering;
@@ -37,6 +38,7 @@ public final class Api implements Application {
     private final QueryCheck queryCheck;
     private final Authenticator authenticator;
     private final MeantTenant meant;
+    private final AuditTrail audit;
     private final WriteAdmission writes;
     private final Metrics metrics;
     private final NodeHealth health;
@@ -54,6 +56,7 @@ public final class Api implements Application {
             Administration administration,
             BackupService backups,
             Metering metering,
+            AuditService audit,
             NodeHealth health,
             AdminKeys adminKeys,
             boolean openMetrics) {}
@@ -70,11 +73,13 @@ public final class Api implements Application {
                 new QuotaGate(backend.metering()));
         meant = tenants.meant();
         writes = new WriteAdmission(door, authenticator);
+        audit = new AuditTrail(backend.audit(), backend.administration());
         var intake = new EventIntake(
                 backend.service(),
                 metrics,
                 health,
                 writes,
+                audit,
                 () -> backend.administration().level());
         workbenches = ThreadLocal.withInitial(() -> new LookupWorkbench(tenants, metrics));
         lookupCalls = new LookupCalls(tenants, new LongParses(), new TableReads(tenants, workbenches));
@@ -93,6 +98,7 @@ public final class Api implements Application {
                         new RestoreCalls(backend.service()).routes(),
                         new BackupCalls(backend.backups()).routes(),
                         new KeyCalls(tenants, backend.backups(), authenticator, health).routes(),
+                        new AuditCalls(backend.audit()).routes(),
                         new OperatorCalls(backend, metrics, authenticator).routes(),
                         StaticFiles.routes())
                 .flatMap(List::stream)
@@ -209,7 +215,15 @@ public final class Api implements Application {
     }
 
     private Admission admit(Router.Match match, Request request, Caller caller) {
-        return admit(match.route(), allow(match, request, caller));
+        Route route = match.route();
+        try {
+            return admit(route, allow(match, request, caller));
+        } catch (HttpError refusal) {
+            if (refusal.status() == 403) {
+                audit.noteForbidden(route, queryCheck.operationOf(route), request, caller, tenantInPath(match));
+            }
+            throw refusal;
+        }
     }
 
     private static Call allow(Router.Match match, Request request, Caller caller) {
@@ -257,7 +271,11 @@ public final class Api implements Application {
                 () -> route.kind() == Route.Kind.EVENTS
                         ? writes.beforeBody(call)
                         : CompletableFuture.completedFuture(true),
-                () -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, () -> serve(route, call))));
+                () -> audit.around(
+                        route,
+                        queryCheck.operationOf(route),
+                        call,
+                        () -> authenticator.ifKeyStands(call, () -> meant.ifItStands(call, () -> serve(route, call)))));
     }
 
     /** What a read has found after a wait may date from after its key's revocation. */

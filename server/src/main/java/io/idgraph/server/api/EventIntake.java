@@ -26,11 +26,18 @@ final class EventIntake {
     private final Metrics metrics;
     private final NodeHealth health;
     private final WriteAdmission admission;
+    private final AuditTrail audit;
     private final IntSupplier level;
     private final LongParses longParses = new LongParses();
 
     EventIntake(
-            IdentityService service, Metrics metrics, NodeHealth health, WriteAdmission admission, IntSupplier level) {
+            IdentityService service,
+            Metrics metrics,
+            NodeHealth health,
+            WriteAdmission admission,
+            AuditTrail audit,
+            IntSupplier level) {
+        this.audit = audit;
         this.level = level;
         this.admission = admission;
         this.health = health;
@@ -40,6 +47,10 @@ final class EventIntake {
 
     int level() {
         return level.getAsInt();
+    }
+
+    AuditTrail audit() {
+        return audit;
     }
 
     WriteAdmission admission() {

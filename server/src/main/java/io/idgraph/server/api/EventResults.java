@@ -181,7 +181,7 @@ final class EventResults {
             throws IOException {
         ByteWriter out = sink.bytes();
         Status status = all.status(event);
-        if (status == Status.SEVERAL_PEOPLE || status == Status.PROFILE_CHANGED || status == Status.ALIASES_ALONE) {
+        if (isRefusal(status)) {
             writeRefused(new Remark(0, null, RefusalReason.valueOf(status.name()), List.of()), out);
             sink.passOnIfFull();
             return;
@@ -214,6 +214,11 @@ final class EventResults {
             }
         });
         sink.passOnIfFull();
+    }
+
+    /** Such an event is in the log, but has done nothing. */
+    static boolean isRefusal(Status status) {
+        return status == Status.SEVERAL_PEOPLE || status == Status.PROFILE_CHANGED || status == Status.ALIASES_ALONE;
     }
 
     private static void append(ByteWriter out, JsonFields fields) {

@@ -221,8 +221,15 @@ final class IntakeCalls {
                     .from(receipt.originOf(call))
                     .atLevel(intake.level());
             return intake.parse(call, body.length(), () -> receipt.requireDated(parse.apply(parser)))
-                    .thenCompose(sent -> write(call, ticket, tenant, sent)
-                            .thenApply(outcomes -> intake.saved(call, tenant.entry(), sent, outcomes, source, now)))
+                    .thenCompose(sent -> intake.audit()
+                            .around(
+                                    call,
+                                    sent,
+                                    _ -> call.tenant(),
+                                    () -> write(call, ticket, tenant, sent)
+                                            .thenApply(outcomes ->
+                                                    intake.saved(call, tenant.entry(), sent, outcomes, source, now)),
+                                    saved -> saved))
                     .thenCompose(saved -> {
                         var profiles = new Enrichment(tenants, call);
                         profiles.add(saved, _ -> tenant.entry());

@@ -38,8 +38,7 @@ final class JsonBody {
 
     /** An empty body is an empty object. A field that is not among those named is an error, since it may be a typo. */
     static JsonNode read(Call call, List<String> fields) {
-        RequestBody bytes = call.request().body();
-        JsonNode body = parse(bytes.array(), bytes.length());
+        JsonNode body = read(call);
         if (!body.isObject() && !body.isMissingNode()) {
             throw HttpError.malformed("the body must be a JSON object");
         }
@@ -49,6 +48,11 @@ final class JsonBody {
             }
         }
         return body;
+    }
+
+    static JsonNode read(Call call) {
+        RequestBody bytes = call.request().body();
+        return parse(bytes.array(), bytes.length());
     }
 
     static void require(boolean valid, String message) {

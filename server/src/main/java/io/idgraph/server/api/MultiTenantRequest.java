@@ -50,6 +50,9 @@ final class MultiTenantRequest {
     private final Set<Integer> shardsSent = ConcurrentHashMap.newKeySet();
     private final Set<String> tenantsSent = ConcurrentHashMap.newKeySet();
 
+    /** Once it is answered: those of the parsed events, and then of each late tenant's. */
+    private final List<EventResults.Part> results = new ArrayList<>();
+
     private boolean isAnswered;
     private boolean isAnyRefused;
 
@@ -71,9 +74,17 @@ final class MultiTenantRequest {
         if (tenants.meant().followsAnyDeletion(call)) {
             requireNoSuccessor(mixed);
         }
-        return tenants.quotas()
-                .screen(call, mixed.parts())
-                .thenCompose(allowed -> save(mixed, allowed, ticket, timeoutMillis));
+        return intake.audit()
+                .around(
+                        call,
+                        mixed.parsed(),
+                        event -> mixed.parts()
+                                .tenants()[mixed.partOfParsed().getInt(event)]
+                                .name(),
+                        () -> tenants.quotas()
+                                .screen(call, mixed.parts())
+                                .thenCompose(allowed -> save(mixed, allowed, ticket, timeoutMillis)),
+                        _ -> results.getFirst());
     }
 
     /** The events of a name that nobody has are refused as ever. A successor that is only found later gets none either. */
@@ -111,16 +122,15 @@ final class MultiTenantRequest {
                 .within(timeoutMillis, all.copy())
                 .handle((_, _) -> {
                     isAnswered = true;
-                    List<EventResults.Part> results = new ArrayList<>();
                     results.add(MultiTenantResults.of(mixed, intake, call, source, now));
                     late.forEach(tenant -> results.add(tenant.result()));
                     writes.forEach(this::stopBehindUnsaved);
                     if (!all.isDone()) {
                         call.request().body().keepCountedUntil(all, unfinishedBytes(writes, late));
                     }
-                    return results;
+                    return true;
                 })
-                .thenCompose(results -> enrich(mixed, late, results, timeoutMillis)
+                .thenCompose(_ -> enrich(mixed, late, timeoutMillis)
                         .thenCompose(_ -> pauseIfAllHandedBack(mixed, timeoutMillis))
                         .thenApply(_ -> {
                             Response response = new EventResults(
@@ -156,8 +166,7 @@ final class MultiTenantRequest {
         return isAllHandedBack && millis > 0 ? call.request().sleep(millis) : completedFuture(true);
     }
 
-    private CompletableFuture<?> enrich(
-            MultiTenantSubmission mixed, List<LateTenant> late, List<EventResults.Part> results, long timeoutMillis) {
+    private CompletableFuture<?> enrich(MultiTenantSubmission mixed, List<LateTenant> late, long timeoutMillis) {
         var profiles = new Enrichment(tenants, call);
         profiles.add(
                 results.getFirst(),
@@ -256,7 +265,13 @@ final class MultiTenantRequest {
             outcomes = tenants.find(call, events.name()).thenCompose(tenant -> {
                 var recipient = new Recipient(events.name(), tenant.spelling(), service.upgradesOf(tenant.entry()));
                 return intake.parse(call, events.json().length, () -> receipt.requireDated(parse(recipient)))
-                        .thenCompose(submission -> send(tenant, submission));
+                        .thenCompose(submission -> intake.audit()
+                                .around(
+                                        call,
+                                        submission,
+                                        _ -> events.name(),
+                                        () -> send(tenant, submission),
+                                        saved -> new EventResults.Part(submission, saved)));
             });
         }
 

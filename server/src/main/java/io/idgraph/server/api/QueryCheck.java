@@ -29,13 +29,20 @@ final class QueryCheck {
 
     private final IdentityHashMap<Route, List<String>> parameters = new IdentityHashMap<>();
 
+    private final IdentityHashMap<Route, String> operations = new IdentityHashMap<>();
+
     QueryCheck(List<Route> routes) {
         JsonNode description = readDescription();
         for (Route route : routes) {
             String method = route.method().name().toLowerCase(Locale.ROOT);
             JsonNode operation = description.path("paths").path(route.path()).path(method);
             parameters.put(route, queryParameters(description, operation));
+            operations.put(route, operation.path("operationId").asText());
         }
+    }
+
+    String operationOf(Route route) {
+        return operations.getOrDefault(route, "");
     }
 
     void check(Route route, Request request) {

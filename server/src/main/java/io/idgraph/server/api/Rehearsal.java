@@ -41,6 +41,7 @@ public final class Rehearsal {
                         real.administration(),
                         real.backups(),
                         real.metering(),
+                        real.audit(),
                         new Unhindered(),
                         keys,
                         false))

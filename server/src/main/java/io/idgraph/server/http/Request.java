@@ -71,6 +71,11 @@ public final class Request {
         return head.authorization();
     }
 
+    /** On whose behalf the caller says that it acts. */
+    public @Nullable String actor() {
+        return head.actor();
+    }
+
     /** Throws a 400 if the query is malformed. */
     public Parameters query() {
         if (parameters == null) {

@@ -1,9 +1,12 @@
 package io.idgraph.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpMethod;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ final class RequestHead {
 
     private static final byte[] GET = "GET ".getBytes(ISO_8859_1);
     private static final boolean[] IS_TOKEN = new boolean[256];
+    private static final int ACTOR_BYTES_MAX = 200;
     private static final int LENGTH_DIGITS_MAX = 18;
     private static final byte[] VERSION = " HTTP/1.".getBytes(ISO_8859_1);
 
@@ -55,6 +59,9 @@ final class RequestHead {
 
         @Nullable
         String contentEncoding;
+
+        @Nullable
+        String actor;
     }
 
     /** The bytes end with a line of at most two. A client tends to repeat its headers, which then need no parsing. */
@@ -198,6 +205,18 @@ final class RequestHead {
         return headers.contentEncoding;
     }
 
+    @Nullable
+    String actor() {
+        return headers.actor;
+    }
+
+    /** As many whole characters of UTF-8 as fit. A refusal could hold up an erasure. */
+    private String shortText(int start, int end) {
+        var text = CharBuffer.wrap(new String(bytes, start, end - start, UTF_8));
+        UTF_8.newEncoder().encode(text, ByteBuffer.allocate(ACTOR_BYTES_MAX), true);
+        return text.flip().toString();
+    }
+
     private Headers parseHeaders() {
         var parsed = new Headers();
         int at = headersStart;
@@ -234,6 +253,8 @@ final class RequestHead {
             into.chunked = true;
         } else if (isIgnoringCase(name, nameEnd, "content-encoding")) {
             into.contentEncoding = (into.contentEncoding == null ? "" : into.contentEncoding + ",") + text(start, end);
+        } else if (isIgnoringCase(name, nameEnd, "idgraph-actor")) {
+            into.actor = shortText(start, end);
         } else if (isIgnoringCase(name, nameEnd, "expect")) {
             into.expectsContinue |= isIgnoringCase(start, end, "100-continue");
         } else if (isIgnoringCase(name, nameEnd, "connection")) {

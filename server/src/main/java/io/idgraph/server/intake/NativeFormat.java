@@ -111,6 +111,9 @@ final class NativeFormat implements EventFormat {
         } else {
             events.accept(op, ts);
         }
+        if (op != null && op != Op.LINK) {
+            events.noteDecision(op);
+        }
     }
 
     private static @Nullable Op readOp(JsonScanner json) {

@@ -2,6 +2,7 @@ package io.idgraph.server.intake;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Outcomes;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param remarks in order of index
  * @param doubts the links whose time cannot outrank any retraction
  * @param leads one for each link, if profiles were asked for
+ * @param decisions the events that are not links
  */
 public record Submission(
         EventBatch batch,
@@ -28,7 +30,8 @@ public record Submission(
         boolean hasUnlinks,
         List<Remark> remarks,
         List<Doubt> doubts,
-        List<Lead> leads) {
+        List<Lead> leads,
+        List<Decision> decisions) {
     private static final int OBJECT_OVERHEAD = 96;
 
     /** What to say of a link if it turns out to be stale, since its sender may be right and would never know. */
@@ -50,9 +53,12 @@ public record Submission(
         }
     }
 
+    /** @param indexInBatch negative if it was refused */
+    public record Decision(int index, int indexInBatch, Op op, boolean isForbidden) {}
+
     /** About how much memory this holds while it waits to be saved. */
     public long bytes() {
-        long bytes = batch.byteSize();
+        long bytes = batch.byteSize() + (long) OBJECT_OVERHEAD * decisions.size();
         for (Lead lead : leads) {
             bytes += 2 * OBJECT_OVERHEAD
                     + lead.identifier().packed().length
@@ -71,7 +77,7 @@ public record Submission(
         List<Remark> remarks = IntStream.range(0, eventCount)
                 .mapToObj(index -> new Remark(index, null, reason, List.of()))
                 .toList();
-        return new Submission(EventBatch.of(List.of()), eventCount, false, remarks, List.of(), List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, false, remarks, List.of(), List.of(), List.of());
     }
 
     /**
@@ -82,12 +88,12 @@ public record Submission(
         List<Remark> certain = remarks.stream()
                 .filter(remark -> remark.ignored().isEmpty() && remark.refusal() != RefusalReason.TOO_MANY_IDENTIFIERS)
                 .toList();
-        return new Submission(EventBatch.of(List.of()), eventCount, false, certain, List.of(), List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, false, certain, List.of(), List.of(), List.of());
     }
 
     /** For events of which any might be valid. */
     public static Submission unjudged(int eventCount) {
-        return new Submission(EventBatch.of(List.of()), eventCount, false, List.of(), List.of(), List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, false, List.of(), List.of(), List.of(), List.of());
     }
 
     /** Adds the remarks that the batch's outcomes call for. */
@@ -111,7 +117,7 @@ public record Submission(
         if (outcomes.hasLeftOut()) {
             addExpired(outcomes, places, all);
         }
-        return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of(), leads);
+        return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of(), leads, decisions);
     }
 
     private void addExpired(Outcomes outcomes, IntUnaryOperator places, SortedMap<Integer, Remark> all) {

@@ -41,6 +41,7 @@ final class SubmissionBuilder {
     private final List<Remark> remarks = new ArrayList<>();
     private final List<Submission.Doubt> doubts = new ArrayList<>();
     private final List<Submission.Lead> leads = new ArrayList<>();
+    private final List<Submission.Decision> decisions = new ArrayList<>();
     /** Null unless profiles were asked for. */
     private @Nullable Strongest strongest;
 
@@ -340,6 +341,14 @@ final class SubmissionBuilder {
         end(refusal);
     }
 
+    /** Says what op the event has that has just ended, whatever became of it. */
+    void noteDecision(Op op) {
+        Remark last = remarks.isEmpty() ? null : remarks.getLast();
+        RefusalReason refusal = last != null && last.index() == eventCount - 1 ? last.refusal() : null;
+        decisions.add(new Submission.Decision(
+                eventCount - 1, refusal == null ? batchCount - 1 : -1, op, refusal == RefusalReason.FORBIDDEN_OP));
+    }
+
     void refuse(RefusalReason refusal) {
         end(refusal);
     }
@@ -350,7 +359,7 @@ final class SubmissionBuilder {
     }
 
     Submission build() {
-        return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts, leads);
+        return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts, leads, decisions);
     }
 
     private void note(@Nullable Flaw flaw, JsonScanner json) {

@@ -86,7 +86,7 @@ class OperatorCallsTest {
                         (method, _) -> described.add(method.toUpperCase(Locale.ROOT) + " " + path)));
 
         Api api = new Api(
-                new Api.Backend(null, null, null, null, new Healthy(), new AdminKeys(List.of("key")), false),
+                new Api.Backend(null, null, null, null, null, new Healthy(), new AdminKeys(List.of("key")), false),
                 new Metrics(),
                 Api.newDoor(HttpLimits.forMemory(0)));
 

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.idgraph.cluster.api.AuditService;
 import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Metering;
@@ -79,6 +80,7 @@ final class StandInNode implements AutoCloseable {
     }
 
     StandInNode(HttpLimits limits) throws IOException {
+        returns.putAll(Map.of("isOn", false, "node", "n", "nowMillis", 0L));
         returns.put("refreshTenants", completedFuture(null));
         listener = new HttpListener(List.of(loop), limits);
         door = Api.newDoor(limits);
@@ -87,6 +89,7 @@ final class StandInNode implements AutoCloseable {
                 standIn(Administration.class),
                 standIn(BackupService.class),
                 standIn(Metering.class),
+                standIn(AuditService.class),
                 health,
                 adminKeys,
                 false);
