@@ -124,7 +124,8 @@ public final class Readiness implements NodeHealth {
             if (clock.sureMillis().isEmpty() && loop.millis() < catchUpEnd) {
                 return "this node is comparing its clock with the others'";
             }
-            if (!listens.getAsBoolean() || (heartbeats.isSavingJoin() && loop.millis() < catchUpEnd)) {
+            boolean isSettling = heartbeats.isSavingJoin() || !lease.holdsAt(loop.millis());
+            if (!listens.getAsBoolean() || (isSettling && loop.millis() < catchUpEnd)) {
                 return "this node is starting";
             }
             warm = true;
