@@ -38,6 +38,9 @@ final class ScratchProfiles {
 
     private final ByteWriter place = new ByteWriter();
 
+    /** An event asks for the same one several times. */
+    private @Nullable Slot lastUsed;
+
     /** How many more bytes of new profiles may stay on the heap. */
     private long roomForNew;
 
@@ -134,7 +137,7 @@ final class ScratchProfiles {
 
     /** The slot of a stashed profile is made anew each time, and not kept. */
     private @Nullable Slot find(long key) {
-        Slot slot = slots.get(key);
+        Slot slot = kept(key);
         place.resize(0);
         if (slot == null && outgrewHeap() && places.read(key, place)) {
             ByteReader in = place.reader();
@@ -193,8 +196,15 @@ final class ScratchProfiles {
         return Stream.concat(slots.values().stream(), changed().filter(slot -> !slots.containsKey(slot.key)));
     }
 
+    private @Nullable Slot kept(long key) {
+        if (lastUsed == null || lastUsed.key != key) {
+            lastUsed = slots.get(key);
+        }
+        return lastUsed;
+    }
+
     private Slot slot(long key) {
-        Slot slot = slots.get(key);
+        Slot slot = kept(key);
         if (slot == null) {
             Slot found = outgrewHeap() ? find(key) : null;
             slot = found == null ? new Slot(key) : found;
@@ -214,6 +224,7 @@ final class ScratchProfiles {
         private int length;
         private @Nullable LargeRecord live;
         private boolean isChanged;
+        private boolean isOwnArray;
 
         private Slot(long key) {
             this.key = key;
@@ -251,6 +262,9 @@ final class ScratchProfiles {
         }
 
         private byte[] ownCopy() {
+            if (isOwnArray && live == null) {
+                return array;
+            }
             ByteReader record = record();
             return setCopy(record.array(), record.position(), length);
         }
@@ -261,10 +275,12 @@ final class ScratchProfiles {
             offset = newOffset;
             length = newLength;
             live = null;
+            isOwnArray = false;
         }
 
         private byte[] setCopy(byte[] source, int from, int count) {
             set(Arrays.copyOfRange(source, from, from + count), 0, count);
+            isOwnArray = true;
             return array;
         }
     }
