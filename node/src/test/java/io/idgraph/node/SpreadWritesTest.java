@@ -106,6 +106,7 @@ class SpreadWritesTest {
         assertThat(total(EpochCounts::gathered)).isPositive();
         assertThat(total(EpochCounts::early)).isPositive();
         assertThat(total(EpochCounts::caughtUp)).isPositive();
+        assertThat(total(EpochCounts::knownRepeats)).isPositive();
         assertThat(total(EpochCounts::settledRepeats)).isGreaterThan(eventsMade / 10);
     }
 

@@ -99,7 +99,9 @@ final class NodeGauges {
         metrics.counter("idgraph.epochs.early", "Those drafted before the last had been delivered", epochs::early);
         metrics.counter("idgraph.epochs.caught.up", "Those that the leader caught up for all", epochs::caughtUp);
         metrics.counter("idgraph.epochs.events", "Events in the epochs that it has proposed", epochs::events);
-        metrics.counter("idgraph.epochs.repeats", "Those events that a slice settled", epochs::settledRepeats);
+        metrics.counter("idgraph.epochs.repeats", "Those events that skip the rules", epochs::settledRepeats);
+        metrics.counter("idgraph.epochs.repeats.known", "Repeats that no slice was asked about", epochs::knownRepeats);
+        metrics.counter("idgraph.epochs.sent.early", "Epochs sent before the last was delivered", epochs::sentEarly);
     }
 
     static void register(Metrics metrics, HttpListener listener) {

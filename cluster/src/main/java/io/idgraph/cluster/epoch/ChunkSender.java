@@ -13,10 +13,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** Commits chunks to another shard's log, one after another. */
 public record ChunkSender(LeaderContext context, TenantRef tenant, int target, Method method, long serial) {
+    private static final int HEAD_BYTES = 80;
+
     /** Completes with the reply to the last chunk. There must be at least one array, and each may have any size. */
     public CompletableFuture<ByteReader> send(Fragments.Source arrays) {
         var cutter = new Fragments.Cutter(arrays, context.settings().chunkBytes());
         return sendFrom(cutter, context.loop().random().nextLong(), 0, Objects.requireNonNull(cutter.next()));
+    }
+
+    /** For a write set of one chunk, which follows that of an epoch that may still be on its way. */
+    CompletableFuture<ByteReader> sendAfter(long epoch, byte[] writeSet) {
+        var chunk = new Chunk(serial, context.loop().random().nextLong(), 0, Ends.TRANSFER, writeSet);
+        return call(new ByteWriter(writeSet.length + HEAD_BYTES).varint(epoch), chunk);
     }
 
     public CompletableFuture<ByteReader> sendAndClose(Snapshot arrays) {
@@ -28,9 +36,13 @@ public record ChunkSender(LeaderContext context, TenantRef tenant, int target, M
         Fragments.Fragment following = cutter.next();
         Ends afterArray = method == Method.DELIVER_WRITE_SET ? Ends.PART : Ends.ARRAY;
         Ends ends = following == null ? Ends.TRANSFER : fragment.endsArray() ? afterArray : Ends.NOTHING;
-        var request = tenant.writeTo(new ByteWriter(fragment.bytes().length + 64).varint(target));
-        new Chunk(serial, attempt, index, ends, fragment.bytes()).writeTo(request);
-        var reply = context.groups().toLeader(target, method, request, context.deadline());
+        var chunk = new Chunk(serial, attempt, index, ends, fragment.bytes());
+        var reply = call(new ByteWriter(fragment.bytes().length + HEAD_BYTES), chunk);
         return following == null ? reply : reply.thenCompose(_ -> sendFrom(cutter, attempt, index + 1, following));
+    }
+
+    private CompletableFuture<ByteReader> call(ByteWriter request, Chunk chunk) {
+        chunk.writeTo(tenant.writeTo(request.varint(target)));
+        return context.groups().toLeader(target, method, request, context.deadline());
     }
 }

@@ -58,6 +58,12 @@ public record Drafting(LeaderContext context) {
                         () -> draftHere(tenant, view, batches, false));
     }
 
+    boolean hasHelperFor(int home, View view, List<EventBatch> batches) {
+        return !context.helpers()
+                .choose(home, view.placement().shards(), EventBatch.byteSize(batches), 0)
+                .isEmpty();
+    }
+
     /** A search for unlisted pairs can take many rounds, so each has its own deadline. */
     CompletableFuture<Optional<EpochDraft>> draft(TenantRef tenant, View view, ErasurePlanner planner) {
         return Futures.attempt(() -> InquiryRunner.run(

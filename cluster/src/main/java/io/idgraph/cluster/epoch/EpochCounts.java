@@ -9,6 +9,8 @@ public final class EpochCounts {
     private final AtomicLong gathered = new AtomicLong();
     private final AtomicLong early = new AtomicLong();
     private final AtomicLong caughtUp = new AtomicLong();
+    private final AtomicLong sentEarly = new AtomicLong();
+    private final AtomicLong knownRepeats = new AtomicLong();
     private final AtomicLong events = new AtomicLong();
     private final AtomicLong settledRepeats = new AtomicLong();
 
@@ -31,6 +33,11 @@ public final class EpochCounts {
         return caughtUp.get();
     }
 
+    /** Those whose delivery overlapped with the one before. */
+    public long sentEarly() {
+        return sentEarly.get();
+    }
+
     public long events() {
         return events.get();
     }
@@ -39,10 +46,23 @@ public final class EpochCounts {
         return settledRepeats.get();
     }
 
+    /** Links that no slice was asked about. */
+    public long knownRepeats() {
+        return knownRepeats.get();
+    }
+
+    void screened(int known) {
+        knownRepeats.addAndGet(known);
+    }
+
     void drafted(boolean wasGathered, boolean isEarly) {
         epochs.incrementAndGet();
         gathered.addAndGet(wasGathered ? 1 : 0);
         early.addAndGet(isEarly ? 1 : 0);
+    }
+
+    void sent(boolean isEarly) {
+        sentEarly.addAndGet(isEarly ? 1 : 0);
     }
 
     void caughtUpByLeader() {

@@ -126,7 +126,7 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         return kind == Kind.LEAP || kind == Kind.SET_ASIDE || kind == Kind.DROP;
     }
 
-    ByteReader body() {
+    public ByteReader body() {
         return new ByteReader(array, offset, length);
     }
 

@@ -1,5 +1,11 @@
 package io.idgraph.cluster.slice;
 
+import java.util.concurrent.CompletableFuture;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
@@ -15,20 +21,51 @@ import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the write sets that homes send to this node's slices. The reply says whether the tenant's room is low. */
-public record SliceWrites(Shards shards, Capacity capacity, Censuses censuses, Loop loop) {
+public final class SliceWrites {
     private static final long ASK_MILLIS = 2_000;
+
+    private final Shards shards;
+    private final Capacity capacity;
+    private final Censuses censuses;
+    private final Loop loop;
+    private final WriteSetOrder order;
+
+    public SliceWrites(Shards shards, Capacity capacity, Censuses censuses, Loop loop) {
+        this.shards = shards;
+        this.capacity = capacity;
+        this.censuses = censuses;
+        this.loop = loop;
+        order = new WriteSetOrder(loop);
+    }
 
     public void serve(Calls calls) {
         calls.serve(Method.DELIVER_WRITE_SET, (_, in) -> {
             Shard shard = shards.leader(in.smallVarint());
-
-            var command = Command.ofChunk(Command.Kind.WRITE_SET, in);
-
-            return shard.propose(command)
-                    .whenComplete((_, thrown) -> askForCensusIfDisagreeing(shard, thrown))
-                    .thenApply(_ -> new ByteWriter()
-                            .bool(capacity.isLow(shard.id(), command.tenant().id())));
+            return commit(shard, in).whenComplete((_, thrown) -> askForCensusIfDisagreeing(shard, thrown));
         });
+        calls.serve(Method.DELIVER_EARLY_WRITE_SET, (_, in) -> commitAfter(in.varint(), in.smallVarint(), in));
+    }
+
+    /** If it is refused, its sender waits for the one before, and only a second refusal shows a lost history. */
+    private CompletableFuture<ByteWriter> commitAfter(long epoch, int shardId, ByteReader in) {
+        var slice = new Address(shardId, TenantRef.read(in.fork()).id());
+        TenantReplica tenant = shards.leader(shardId).tenant(slice.tenant());
+        CompletableFuture<Void> turn = tenant != null && tenant.slice().epoch() >= epoch
+                ? CompletableFuture.completedFuture(null)
+                : order.after(slice, epoch);
+        return turn.thenCompose(_ -> commit(shards.leader(shardId), in))
+                .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(
+                        SliceReplica.isDisagreement(ServiceException.of(thrown))
+                                ? WriteSetOrder.outOfOrder()
+                                : thrown));
+    }
+
+    private CompletableFuture<ByteWriter> commit(Shard shard, ByteReader in) {
+        var command = Command.ofChunk(Command.Kind.WRITE_SET, in);
+        int tenant = command.tenant().id();
+        var result = shard.propose(command);
+        order.noteProposed(new Address(shard.id(), tenant), Chunk.serialOf(command.body()), result);
+        return result.thenApply(_ -> new ByteWriter().bool(capacity.isLow(shard.id(), tenant)));
     }
 
     /** Disks have gone back unannounced. Without a census the tenant would wait for ever, and could not be recovered. */

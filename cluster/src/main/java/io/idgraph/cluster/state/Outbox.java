@@ -47,6 +47,19 @@ public record Outbox(long epoch, SortedMap<Integer, byte[]> writeSets, SortedMap
         return Objects.requireNonNull(writeSets.get(shard));
     }
 
+    /** The epoch that last wrote to the shard's slice. */
+    public long epochBeforeOn(int shard) {
+        return WriteSet.read(new ByteReader(writeSet(shard))).afterEpoch();
+    }
+
+    /** Whether each write set fits one chunk, and only changes records. Its delivery may then overlap with others like it. */
+    public boolean isPlain(int chunkBytes) {
+        return overflows.isEmpty()
+                && writeSets.values().stream()
+                        .allMatch(bytes -> bytes.length <= chunkBytes
+                                && WriteSet.read(new ByteReader(bytes)).isPlainIn(epoch));
+    }
+
     /** The shard's write set, and then its overflow. */
     public Fragments.Source partsFor(int shard) {
         Stash overflow = overflows.get(shard);
@@ -63,7 +76,8 @@ public record Outbox(long epoch, SortedMap<Integer, byte[]> writeSets, SortedMap
         };
     }
 
-    List<ByteReader> mutations() {
+    /** Without the overflows. */
+    public List<ByteReader> mutations() {
         return writeSets.values().stream()
                 .map(writeSet -> WriteSet.read(new ByteReader(writeSet)).mutations())
                 .toList();

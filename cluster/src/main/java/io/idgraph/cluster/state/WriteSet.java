@@ -32,6 +32,10 @@ record WriteSet(long position, boolean losesRange, boolean startsSlice, long aft
         return startsSlice ? UNSTATED : afterEpoch;
     }
 
+    boolean isPlainIn(long epoch) {
+        return !losesRange && epochRequired() != UNSTATED && epoch - afterEpoch < CounterJump.LEAST;
+    }
+
     byte[] encode() {
         return new ByteWriter()
                 .varint(position)

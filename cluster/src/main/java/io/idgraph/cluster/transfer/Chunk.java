@@ -16,6 +16,11 @@ public record Chunk(long serial, long attempt, int index, Ends ends, byte[] byte
         return new Chunk(in.varint(), in.i64(), in.smallVarint(), in.constant(ENDS), in.blob());
     }
 
+    /** Without copying its bytes. */
+    public static long serialOf(ByteReader chunk) {
+        return chunk.varint();
+    }
+
     public boolean last() {
         return ends == Ends.TRANSFER;
     }

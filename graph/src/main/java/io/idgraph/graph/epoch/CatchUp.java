@@ -71,34 +71,26 @@ final class CatchUp {
             int end = first + batch.count();
             for (int i = settled.nextSetBit(first); i >= 0 && i < end; i = settled.nextSetBit(i + 1)) {
                 long handle = repeats.next();
-                if (!isReshaped(keys.profile(handle))) {
+                if (!WriteSetIndex.anyReshapes(since, keys.profile(handle))) {
                     repeats.copyTo(kept);
                     continue;
                 }
-                while (link.index() < i - first) {
-                    link.next();
-                }
+                link.advanceTo(i - first);
                 settled.clear(i);
-                unsettle(link, handle);
+                unsettle(keys, link, handle, footprint, news);
+                noteRead(keys.profile(handle));
             }
             first = end;
         }
         return kept.reader();
     }
 
-    private boolean isReshaped(long profileKey) {
-        boolean reshaped = false;
-        for (int i = 0; i < since.size(); i++) {
-            reshaped |= since.get(i).reshapes(profileKey);
-        }
-        return reshaped;
-    }
-
-    private void unsettle(EventCursor link, long handle) {
+    /** Lets the rules find a repeat's identifiers, and later epochs' writes to its pairs. */
+    static void unsettle(Keys keys, EventCursor link, long handle, Footprint footprint, ByteWriter readSet) {
         new EventKeys(keys).forEach(link, (table, key) -> {
             footprint.add(key);
             if (table == Table.INDEX) {
-                addHint(key, handle);
+                Mutations.addToIndex(readSet, key, handle);
             }
         });
     }

@@ -1,5 +1,7 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.wire.LittleEndian;
+import io.idgraph.graph.table.RepeatCache;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Mutations;
@@ -34,6 +36,18 @@ final class SettledRepeats {
         membersStart = in.position();
         marksRise = Marks.skipMembers(in) > 0;
         return handle;
+    }
+
+    /** Gives the members' bytes as the entry's members, and their number as its edges. False if there are none, or too many. */
+    boolean readMembers(RepeatCache.Entry into) {
+        into.members = LittleEndian.getPadded(in.array(), membersStart);
+        into.edges = in.position() - membersStart;
+        return marksRise && into.edges <= Long.BYTES;
+    }
+
+    /** Appends a repeat whose members {@link #readMembers} gave. */
+    static void write(long handle, RepeatCache.Entry known, ByteWriter out) {
+        out.varint(handle).lowBytes(known.members, known.edges);
     }
 
     void copyTo(ByteWriter out) {

@@ -84,7 +84,15 @@ public final class WriteSetIndex {
     }
 
     /** Whether anything but the profile's marks may have changed. */
-    boolean reshapes(long profileKey) {
+    static boolean anyReshapes(List<WriteSetIndex> epochs, long profileKey) {
+        boolean reshaped = false;
+        for (int i = 0; i < epochs.size(); i++) {
+            reshaped |= epochs.get(i).reshapes(profileKey);
+        }
+        return reshaped;
+    }
+
+    private boolean reshapes(long profileKey) {
         long place = recordOf(profileKey);
         return place != NOWHERE && (place & RESHAPED) != 0;
     }

@@ -34,6 +34,11 @@ public final class Marks {
         return ts > mark && isDate(mark) && mark < startOfDay(ts);
     }
 
+    /** Equal for two times that {@link #isDate} and {@link #isLaterDay} cannot tell apart, as those of a next link. */
+    public static long dayOf(long ts) {
+        return 2 * Math.floorDiv(ts, DAY) + (isDate(ts) ? 1 : 0);
+    }
+
     static long startOfDay(long ts) {
         return ts - Math.floorMod(ts, DAY);
     }

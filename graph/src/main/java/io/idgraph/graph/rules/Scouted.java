@@ -1,7 +1,6 @@
 package io.idgraph.graph.rules;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.HashedEmails;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An event that the {@link LookAhead} has parsed, and what it has found out about it. Reused. */
 final class Scouted {
-    private static final Hasher64 LINK_HASH = Hashing.komihash5_0();
     private static final int NO_LEAD = -1;
 
     final EventCursor event = new EventCursor();
@@ -71,7 +69,7 @@ final class Scouted {
     void hashLink() {
         int start = event.identifierOffset(0);
         int end = event.identifierOffset(event.identifierCount());
-        firstHash = LINK_HASH.hashBytesToLong(event.array(), start, end - start);
+        firstHash = Keys.publicHash(event.array(), start, end);
         secondHash = slice().keys().hash(event.array(), start, end);
     }
 

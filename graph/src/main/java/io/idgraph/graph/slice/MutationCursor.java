@@ -131,7 +131,7 @@ public final class MutationCursor {
         return KINDS[head >>> Mutations.TABLE_BITS];
     }
 
-    Table table() {
+    public Table table() {
         return Mutations.tableOf(head);
     }
 

@@ -18,6 +18,7 @@ public final class Keys {
     /** One past the largest point. */
     public static final long POINTS = 1L << 32;
 
+    private static final Hasher64 PUBLIC_HASH = Hashing.komihash5_0();
     private static final long MASK = END - 1;
     private static final int BITS_BELOW_POINT = BITS - 32;
     private static final long FIRST_FACTOR = 0x9E3779B97F4BL;
@@ -103,6 +104,11 @@ public final class Keys {
     /** No two ID counters have the same key. */
     public long id(long counter) {
         return permute(counter ^ idSalt);
+    }
+
+    /** Needs no key, and so costs no cache miss. With {@link #hash} it makes 128 bits. */
+    public static long publicHash(byte[] bytes, int from, int to) {
+        return PUBLIC_HASH.hashBytesToLong(bytes, from, to - from);
     }
 
     public long hash(byte[] bytes, int from, int to) {

@@ -38,6 +38,14 @@ public final class Prefetch {
         return field == null ? 0 : 1;
     }
 
+    void loadLines(int count) {
+        int loaded = 0;
+        for (int i = 0; i < count; i++) {
+            loaded += Native.getInt(addresses[i]);
+        }
+        sum = loaded;
+    }
+
     /** Two cache lines from each address: a record's start, or a group and the next, where its overflow goes. */
     void loadTwoLines(int count) {
         int loaded = 0;

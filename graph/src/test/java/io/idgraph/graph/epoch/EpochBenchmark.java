@@ -65,6 +65,7 @@ final class EpochBenchmark {
     private long lastAllocated;
     private long events;
     private long settled;
+    private long unasked;
     private long serial;
 
     public static void main(String[] arguments) {
@@ -82,6 +83,7 @@ final class EpochBenchmark {
             Arrays.fill(nanos, 0);
             allocated = 0;
             settled = 0;
+            unasked = 0;
             for (events = 0; events < EVENTS_PER_ROUND; ) {
                 for (int request = 0; request < requestsPerEpoch; request++) {
                     receive(drivers.get(request % DRIVERS));
@@ -127,8 +129,8 @@ final class EpochBenchmark {
             System.out.printf("%s %d, ", stage, nanos[stage.ordinal()] / events);
         }
         System.out.printf(
-                "with three replicas %.0f ns and %d bytes an event; %d%% settled%n",
-                total, allocated / events, 100 * settled / events);
+                "with three replicas %.0f ns and %d bytes an event; %d%% settled, %d%% without a question%n",
+                total, allocated / events, 100 * settled / events, 100 * unasked / events);
     }
 
     private void startClock() {
@@ -149,12 +151,14 @@ final class EpochBenchmark {
         final List<EventBatch> waiting = new ArrayList<>();
 
         private final Home home;
+        private final KnownRepeats known;
         private final Map<Integer, Slice> slices = new TreeMap<>();
         private ByteWriter entry = new ByteWriter();
         private Map<Integer, ByteReader> writeSets = Map.of();
 
         Tenant(Keys keys) {
             home = new Home(keys, memory);
+            known = new KnownRepeats(keys, memory);
             PLACEMENT.shards().forEach(shard -> slices.put(shard, new Slice(keys, memory)));
             while (!home.lookupCoverage().isComplete()) {
                 var fill = EpochPlanner.fillLookupTable(PLACEMENT, home.lookupCoverage(), 64, PART_BYTES);
@@ -175,8 +179,13 @@ final class EpochBenchmark {
 
         void draft() {
             startClock();
-            EpochDraft draft =
-                    ask(new EpochPlanner(home.keys(), PLACEMENT, waiting)).orElseThrow();
+            writeSets.values().forEach(known::forgetReshaped);
+            ScreenedEvents screened = known.screen(waiting);
+            EpochDraft asked = ask(new EpochPlanner(home.keys(), PLACEMENT, screened.toAsk()))
+                    .orElseThrow();
+            known.learn(asked.plan(), List.of());
+            EpochDraft draft = screened.complete(asked).orElseThrow();
+            unasked += screened.known();
             entry = new ByteWriter().add(draft.plan()::writeTo);
             charge(Stage.PLAN);
             settled += draft.plan().settledRepeats();

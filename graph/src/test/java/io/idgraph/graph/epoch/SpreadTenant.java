@@ -48,9 +48,12 @@ final class SpreadTenant {
     int readSetBytesMax = EpochPlanner.READ_SET_BYTES_MAX;
     int settledRepeats;
     int repeatsUnsettled;
+    int knownRepeats;
     int plansTooLarge;
     int runsRestored;
     int lastRounds;
+
+    final KnownRepeats known;
 
     private final Keys keys;
     private final Random random;
@@ -61,19 +64,21 @@ final class SpreadTenant {
         this.keys = keys;
         this.random = random;
         home = new Home(keys, memory);
+        known = new KnownRepeats(keys, memory);
     }
 
     /** Drafts all the epochs at once. Each gets its answers at random moments while those before it run. */
     void submitOverlapping(List<List<EventBatch>> epochs) {
         List<Asking<Optional<EpochDraft>>> drafts = new ArrayList<>();
-        epochs.forEach(
-                batches -> drafts.add(new Asking<>(new EpochPlanner(keys, placement, batches, readSetBytesMax))));
+        List<ScreenedEvents> screened = epochs.stream().map(known::screen).toList();
+        screened.forEach(events -> drafts.add(ask(events)));
         written.clear();
         for (int i = 0; i < epochs.size(); i++) {
             drafts.subList(i, epochs.size())
                     .forEach(draft -> draft.answerSome(
                             random.nextInt(2 * placement.shards().size() + 1)));
-            EpochDraft draft = drafts.get(i).finish().map(found -> sent(found)).orElse(null);
+            EpochDraft draft = complete(screened.get(i), drafts.get(i).finish().map(this::sent), written)
+                    .orElse(null);
             EpochPlan plan = draft == null ? null : draft.finish(keys, written);
             if (plan != null) {
                 repeatsUnsettled += draft.plan().settledRepeats() - plan.settledRepeats();
@@ -91,12 +96,23 @@ final class SpreadTenant {
     }
 
     void submit(List<EventBatch> batches) {
+        ScreenedEvents screened = known.screen(batches);
         runOrSplit(
-                new Asking<>(new EpochPlanner(keys, placement, batches, readSetBytesMax))
-                        .finish()
+                complete(screened, ask(screened).finish(), List.of())
                         .map(EpochDraft::plan)
                         .orElse(null),
                 batches);
+    }
+
+    private Asking<Optional<EpochDraft>> ask(ScreenedEvents events) {
+        knownRepeats += events.known();
+        return new Asking<>(new EpochPlanner(keys, placement, events.toAsk(), readSetBytesMax));
+    }
+
+    private Optional<EpochDraft> complete(
+            ScreenedEvents events, Optional<EpochDraft> answers, List<WriteSetIndex> since) {
+        answers.ifPresent(found -> known.learn(found.plan(), since));
+        return answers.flatMap(events::complete);
     }
 
     /** Returns the events that it logged. */
@@ -246,6 +262,7 @@ final class SpreadTenant {
     }
 
     void close() {
+        known.clear();
         home.close();
         slices.values().forEach(Slice::close);
     }
@@ -264,6 +281,7 @@ final class SpreadTenant {
         }
         assertThat(inHex(joinedWriteSets(run))).isEqualTo(ofAnotherReplica);
         joinedWriteSets(run).forEach((shard, mutations) -> slice(shard).apply(mutations));
+        joinedWriteSets(run).values().forEach(known::forgetReshaped);
         written.add(new WriteSetIndex(
                 List.copyOf(run.writeSets().values()),
                 run.overflows().values().stream().map(Stash::share).toList()));

@@ -25,6 +25,7 @@ final class Ambushes {
             Method.DRAFT_EPOCH,
             Method.PASS_ON_WRITE_SETS,
             Method.DELIVER_WRITE_SET,
+            Method.DELIVER_EARLY_WRITE_SET,
             Method.CHANGE_POLICY,
             Method.ADOPT_HOME,
             Method.ASK_SLICE,

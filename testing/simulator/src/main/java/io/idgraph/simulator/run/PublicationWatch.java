@@ -40,6 +40,9 @@ public final class PublicationWatch {
         var id = new CallId(call.caller(), call.id());
         if (call.method() == Method.DELIVER_WRITE_SET) {
             seeWriteSet(call.body());
+        } else if (call.method() == Method.DELIVER_EARLY_WRITE_SET) {
+            call.body().varint(); // The epoch that it follows.
+            seeWriteSet(call.body());
         } else if (call.method() == Method.PUBLISH) {
             tenantsAsked.put(id, call.body().list(PublicationWatch::readTenantAsked));
         } else if (call.method() == null && tenantsAsked.containsKey(id)) {

@@ -356,6 +356,8 @@ public final class SimulatedNode {
             observer.count("epochs gathered for a tick", counts.gathered());
             observer.count("epochs drafted before a delivery", counts.early());
             observer.count("epochs caught up by their leader", counts.caughtUp());
+            observer.count("epochs sent before the last was delivered", counts.sentEarly());
+            observer.count("repeats known to their leader", counts.knownRepeats());
             observer.count("repeats settled by slices", counts.settledRepeats());
         });
         peek(Node::sweeps).ifPresent(pace -> observer.count("hurried steps of sweeps", pace.hurriedSteps()));

@@ -36,6 +36,7 @@ public final class Client {
     private final Cluster cluster;
     private final Tenant tenant;
     private final TinyWorld events;
+    private final Visitor visitor;
     private final int number;
     private final int pauseMillisMax;
     private final boolean expires;
@@ -57,6 +58,7 @@ public final class Client {
                 : new TinyWorld(random.nextLong(), number, tenant.plan().width());
         events.catchUpTo(tenant.acknowledged());
         this.number = number;
+        visitor = new Visitor(random, this::newId);
         this.pauseMillisMax = pauseMillisMax;
         this.unanswered = number == 0 ? ballastLinks(tenant.plan().ballast()) : List.of();
     }
@@ -186,12 +188,13 @@ public final class Client {
     }
 
     private List<Event> newEvents(int count) {
-        return events.next(count).stream()
+        List<Event> drawn = events.next(count).stream()
                 .map(event -> touchesBallast() ? withBallast(event) : event)
                 .map(event -> tenant.plan().hasStrangers() && event.op() == Op.LINK && world.chance(0.3)
                         ? byStranger(event)
                         : event)
                 .toList();
+        return number % 2 == 0 ? visitor.addTo(drawn) : drawn;
     }
 
     private Event withBallast(Event event) {
