@@ -1,15 +1,15 @@
 package io.idgraph.node;
 
-import io.idgraph.replication.ReplicationSettings;
-import io.idgraph.platform.GroupCommit;
-import io.idgraph.control.api.ControlSettings;
-import io.idgraph.cluster.shard.ShardSettings;
 import static io.idgraph.node.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.platform.GroupCommit;
+import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.NetworkConditions;

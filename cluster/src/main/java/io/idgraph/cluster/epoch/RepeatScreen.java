@@ -1,6 +1,5 @@
 package io.idgraph.cluster.epoch;
 
-import java.util.Optional;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Outbox;
 import io.idgraph.cluster.state.View;
@@ -9,6 +8,7 @@ import io.idgraph.graph.epoch.KnownRepeats;
 import io.idgraph.graph.epoch.ScreenedEvents;
 import io.idgraph.graph.event.EventBatch;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

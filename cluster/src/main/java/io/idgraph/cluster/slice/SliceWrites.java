@@ -1,23 +1,23 @@
 package io.idgraph.cluster.slice;
 
-import java.util.concurrent.CompletableFuture;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.cluster.transfer.Chunk;
-import io.idgraph.cluster.state.TenantRef;
-import io.idgraph.cluster.state.Address;
-import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.SliceReplica;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the write sets that homes send to this node's slices. The reply says whether the tenant's room is low. */

@@ -57,6 +57,9 @@ final class LookupWrites {
     private final ByteWriter entry = new ByteWriter(32);
     private final Queue<LongSupplier> steps;
 
+    /** Of the members of the written profiles that are too large to copy. Only for a tenant with aliases. */
+    private final LongOpenHashSet keysInLarge = new LongOpenHashSet(0);
+
     /** Of the step under way. A member counts as one unit. */
     private long work;
 
@@ -163,7 +166,12 @@ final class LookupWrites {
             }
             if (isSmall(profile)) {
                 copiedAges.add(profile.age(member));
-            } else if (newHandles.containsKey(profile.members().hash(member))) {
+                continue;
+            }
+            if (home.limits().hasAliasTypes()) {
+                keysInLarge.add(profile.members().hash(member));
+            }
+            if (newHandles.containsKey(profile.members().hash(member))) {
                 point(profile.members(), member, member + 1, keys.handleOf(key));
             }
         }
@@ -182,7 +190,11 @@ final class LookupWrites {
         work += former.size();
         for (int member = 0; member < former.members().slots(); member++) {
             long handle = newHandles.getOrDefault(former.members().hash(member), keys.handleOf(key));
-            if (!copiedAges.contains(former.age(member)) && (isSmall(former) || Slice.isGiant(handle))) {
+            // An alias that went with its anchor is named by no event, so no removal would replace its pointer.
+            boolean mayBeInLarge = !home.limits().hasAliasTypes()
+                    || keysInLarge.contains(former.members().hash(member));
+            if (!copiedAges.contains(former.age(member))
+                    && ((isSmall(former) && mayBeInLarge) || Slice.isGiant(handle))) {
                 point(former.members(), member, member + 1, handle);
             }
         }

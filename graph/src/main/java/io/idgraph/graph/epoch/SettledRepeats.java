@@ -1,12 +1,12 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.wire.LittleEndian;
-import io.idgraph.graph.table.RepeatCache;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.table.RepeatCache;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 
 /**
  * Walks what a plan says of each settled repeat, in order: its profile's handle, and the members whose marks rise, as

@@ -1,11 +1,11 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.RepeatCache;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
