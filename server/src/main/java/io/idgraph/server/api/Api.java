@@ -85,7 +85,6 @@ public final class Api implements Application {
         lookupCalls = new LookupCalls(tenants, new LongParses(), new TableReads(tenants, workbenches));
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
-                        new MultiTenantEventCalls(tenants, intake).routes(),
                         lookupCalls.routes(),
                         new ProfileCalls(tenants).routes(),
                         new SubjectCalls(tenants).routes(),

@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
-import io.idgraph.cluster.api.Upgrades;
-import io.idgraph.cluster.flow.Door;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -17,12 +15,12 @@ import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MalformedJsonException;
-import io.idgraph.server.intake.Recipient;
 import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.SegmentCall;
 import io.idgraph.server.intake.SegmentEnvelope;
 import io.idgraph.server.intake.Submission;
+import io.idgraph.server.intake.TenantTable;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -34,13 +32,10 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The ways in for events: the native call, and the paths of the Segment and RudderStack SDKs. */
+/** The ways in for events: the native calls, and the paths of the Segment and RudderStack SDKs. */
 final class IntakeCalls {
     /** Some Segment SDKs put the key at the end of the body. Their batches stop at 500 KiB. */
     static final int KEYLESS_BYTES_MAX = 1 << 20;
-
-    /** Lookups end this much before their call, which would else fail though its events are saved. */
-    private static final long ANSWER_MILLIS = 100;
 
     private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "b", "import");
 
@@ -52,6 +47,7 @@ final class IntakeCalls {
     private final Metrics metrics;
     private final WriteAdmission admission;
     private final EventIntake intake;
+    private final ThreadLocal<TenantTable> tables;
 
     IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics, EventIntake intake) {
         this.intake = intake;
@@ -60,12 +56,14 @@ final class IntakeCalls {
         this.service = tenants.service();
         this.authenticator = authenticator;
         this.metrics = metrics;
+        tables = ThreadLocal.withInitial(() -> new TenantTable(new KnownTenants(tenants)));
     }
 
     List<Route> routes() {
         List<Route> routes = new ArrayList<>();
         routes.add(Route.post(Route.TENANT + "/events", Access.WRITE, this::events));
 
+        routes.add(Route.post("/v1/events", Access.WRITE, this::eventsOfMany));
         for (String path : SEGMENT_BATCH_PATHS) {
             routes.add(sdkRoute(path, EventParser::segmentBatch));
         }
@@ -91,15 +89,17 @@ final class IntakeCalls {
     private CompletableFuture<Response> events(Call call) {
         String format = EventIntake.formatOf(call);
         boolean writeKey = EventIntake.hasWriteKey(call);
-        boolean profiles = Enrichment.isAsked(call);
         return save(
                 call,
                 format,
-                parser -> {
-                    parser.notingLeads(profiles);
-                    return format.equals("native") ? parser.nativeEvents(writeKey) : parser.segmentEvents();
-                },
+                WriteRequest.readerOfLists(call, format),
                 saved -> new EventResults(List.of(saved), null, writeKey).toResponse());
+    }
+
+    private CompletableFuture<Response> eventsOfMany(Call call) {
+        String format = EventIntake.formatOf(call);
+        return admission.run(
+                call, ticket -> new WriteRequest(tenants, intake, call, format, ticket).saveForMany(tables::get));
     }
 
     private CompletableFuture<Response> segment(Call call, BiFunction<EventParser, SegmentEnvelope, Submission> parse) {
@@ -202,65 +202,16 @@ final class IntakeCalls {
     }
 
     private CompletableFuture<Response> save(
-            Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
-        return admission.run(call, ticket -> parseAndWrite(call, ticket, source, parse, answer));
-    }
-
-    private CompletableFuture<Response> parseAndWrite(
-            Call call, Door.Ticket ticket, String source, Function<EventParser, Submission> parse, Answer answer) {
-        RequestBody body = call.request().body();
-        return tenants.withSpelling(call, tenant -> {
-            if (EventIntake.hasWriteKey(call)) {
-                tenants.quotas().checkBeforeLinks(tenant.entry());
-            }
-            ReceiptTime receipt = intake.receiptTime();
-            long now = receipt.millis();
-            Upgrades upgrades = source.equals("segment") ? service.upgradesOf(tenant.entry()) : Upgrades.NONE;
-            var recipient = new Recipient(call.tenant(), tenant.spelling(), upgrades);
-            var parser = new EventParser(body.array(), body.length(), recipient, now)
-                    .from(receipt.originOf(call))
-                    .atLevel(intake.level());
-            return intake.parse(call, body.length(), () -> receipt.requireDated(parse.apply(parser)))
-                    .thenCompose(sent -> intake.audit()
-                            .around(
-                                    call,
-                                    sent,
-                                    _ -> call.tenant(),
-                                    () -> write(call, ticket, tenant, sent)
-                                            .thenApply(outcomes ->
-                                                    intake.saved(call, tenant.entry(), sent, outcomes, source, now)),
-                                    saved -> saved))
-                    .thenCompose(saved -> {
-                        var profiles = new Enrichment(tenants, call);
-                        profiles.add(saved, _ -> tenant.entry());
-                        return profiles.endWithin(call.timeoutMillis() - ANSWER_MILLIS)
-                                .thenApply(_ -> answer.of(saved));
-                    });
-        });
-    }
-
-    private CompletableFuture<@Nullable Outcomes> write(
-            Call call, Door.Ticket ticket, Tenants.Tenant tenant, Submission submission) {
-        call.request().body().replaceWith(submission.bytes());
-        if (submission.batch().count() == 0) {
-            return completedFuture(null);
-        }
-        ticket.sending(submission.batch().count());
-        IdentityService limited = tenants.serviceFor(call);
-        WriteOrder.Turn turn = WriteOrder.turnOf(call);
-        CompletableFuture<Outcomes> write = tenants.quotas()
-                .write(
+            Call call,
+            String source,
+            Function<EventParser, Submission> read,
+            Function<EventResults.Part, Response> answer) {
+        return admission.run(
+                call,
+                ticket -> tenants.withSpelling(
                         call,
-                        tenant.entry(),
-                        submission.batch(),
-                        () -> call.onLoop(() -> turn.take(
-                                call.tenant(),
-                                () -> limited.write(tenant.entry(), tenant.spellingCode(), submission.batch()))));
-        ticket.closeAfter(write.thenAccept(_ -> ticket.ended(submission.batch().count(), null, 0)));
-        return write;
-    }
-
-    private interface Answer {
-        Response of(EventResults.Part saved);
+                        tenant -> new WriteRequest(tenants, intake, call, source, ticket)
+                                .saveForOne(tenant, read)
+                                .thenApply(answer)));
     }
 }

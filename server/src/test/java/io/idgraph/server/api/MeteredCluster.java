@@ -86,7 +86,7 @@ final class MeteredCluster {
         });
     }
 
-    /** Takes a request as {@link WriteAdmission} and {@link MultiTenantRequest} do. */
+    /** Takes a request as {@link WriteAdmission} and {@link WriteRequest} do. */
     final class Gateway {
         final Machine machine;
         final Node node;

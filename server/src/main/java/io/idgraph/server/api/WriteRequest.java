@@ -4,13 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.flow.Door;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Normalisation;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MultiTenantSubmission;
@@ -18,6 +22,7 @@ import io.idgraph.server.intake.Recipient;
 import io.idgraph.server.intake.RequestTooLargeException;
 import io.idgraph.server.intake.SortedParts;
 import io.idgraph.server.intake.Submission;
+import io.idgraph.server.intake.TenantTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,14 +31,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Saves and answers one parsed request for many tenants. */
-final class MultiTenantRequest {
+/**
+ * Parses and saves the events of one request that the door has let in. The tenants that the parser knows share a call to
+ * each shard. Any other has a {@link TenantWrite}, and a request for one tenant is just one of those.
+ */
+final class WriteRequest {
     /** One tenant that uses up the time must not cost the others their profiles. */
     private static final long LATE_LOOKUP_MILLIS = 250;
+
+    /** Lookups end this much before their call, which would else fail though its events are saved. */
+    private static final long ANSWER_MILLIS = 100;
 
     private static final long HANDED_BACK_MILLIS = 2_000;
 
@@ -41,6 +53,7 @@ final class MultiTenantRequest {
     private final EventIntake intake;
     private final Call call;
     private final String source;
+    private final Door.Ticket ticket;
     private final ReceiptTime receipt;
     private final long now;
     private final IdentityService service;
@@ -56,19 +69,77 @@ final class MultiTenantRequest {
     private boolean isAnswered;
     private boolean isAnyRefused;
 
-    MultiTenantRequest(Tenants tenants, EventIntake intake, Call call, String source, ReceiptTime receipt) {
+    WriteRequest(Tenants tenants, EventIntake intake, Call call, String source, Door.Ticket ticket) {
         this.tenants = tenants;
         this.intake = intake;
         this.call = call;
         this.source = source;
-        this.receipt = receipt;
+        this.ticket = ticket;
+        receipt = intake.receiptTime();
         now = receipt.millis();
         // Cut off at a short timeout, a write would stay in doubt, and nothing could follow it on this connection.
         service = tenants.service().within(call.longestLimit());
         turn = WriteOrder.turnOf(call);
     }
 
-    CompletableFuture<Response> save(MultiTenantSubmission mixed, Door.Ticket ticket, long timeoutMillis) {
+    /** For a JSON array, or JSON Lines, of one tenant's events. */
+    static Function<EventParser, Submission> readerOfLists(Call call, String source) {
+        boolean notesLeads = Enrichment.isAsked(call);
+        return parser -> source.equals("segment")
+                ? parser.notingLeads(notesLeads).segmentEvents()
+                : parser.notingLeads(notesLeads).nativeEvents(EventIntake.hasWriteKey(call));
+    }
+
+    /** Fails as the tenant's write does. */
+    CompletableFuture<EventResults.Part> saveForOne(Tenants.Tenant tenant, Function<EventParser, Submission> read) {
+        if (EventIntake.hasWriteKey(call)) {
+            tenants.quotas().checkBeforeLinks(tenant.entry());
+        }
+        RequestBody body = call.request().body();
+        var write = new TenantWrite(call.tenant(), tenant);
+        CompletableFuture<EventResults.Part> saved = write.parse(body.array(), body.length(), read)
+                .thenCompose(events -> {
+                    body.replaceWith(events.bytes());
+                    ticket.sending(events.batch().count());
+                    return write.send(events).thenApply(outcomes -> {
+                        ticket.ended(events.batch().count(), null, 0);
+                        return intake.saved(call, tenant.entry(), events, outcomes, source, now);
+                    });
+                });
+        ticket.closeAfter(saved);
+        return saved.thenCompose(part -> {
+            var profiles = new Enrichment(tenants, call);
+            profiles.add(part, _ -> tenant.entry());
+            return profiles.endWithin(call.timeoutMillis() - ANSWER_MILLIS).thenApply(_ -> part);
+        });
+    }
+
+    /**
+     * Each tenant's events are saved, or not, whatever becomes of the others'.
+     *
+     * @param table gives that of the thread that parses
+     */
+    CompletableFuture<Response> saveForMany(Supplier<TenantTable> table) {
+        RequestBody body = call.request().body();
+        EventParser parser = parserOf(body.array(), body.length(), new Recipient("", Policy.DEFAULT.spelling()))
+                .notingLeads(Enrichment.isAsked(call));
+        Supplier<MultiTenantSubmission> parse = () -> parser.mixedEvents(
+                new EventParser.Addressees(table.get(), call.knownTenant(), Api::isTenantName),
+                source.equals("segment"),
+                EventIntake.hasWriteKey(call));
+        return intake.parse(call, body.length(), parse).thenCompose(mixed -> {
+            body.replaceWith(mixed.bytes());
+            return save(mixed, call.timeoutMillis());
+        });
+    }
+
+    private EventParser parserOf(byte[] json, int length, Recipient recipient) {
+        return new EventParser(json, length, recipient, now)
+                .from(receipt.originOf(call))
+                .atLevel(intake.level());
+    }
+
+    private CompletableFuture<Response> save(MultiTenantSubmission mixed, long timeoutMillis) {
         tenants.meant().requireKey(call);
         receipt.requireDated(mixed.parsed());
         if (tenants.meant().followsAnyDeletion(call)) {
@@ -83,7 +154,7 @@ final class MultiTenantRequest {
                                 .name(),
                         () -> tenants.quotas()
                                 .screen(call, mixed.parts())
-                                .thenCompose(allowed -> save(mixed, allowed, ticket, timeoutMillis)),
+                                .thenCompose(allowed -> save(mixed, allowed, timeoutMillis)),
                         _ -> results.getFirst());
     }
 
@@ -97,10 +168,9 @@ final class MultiTenantRequest {
                 .forEach(tenant -> tenants.meant().requireNoLaterDeletion(call, tenant.name()));
     }
 
-    private CompletableFuture<Response> save(
-            MultiTenantSubmission mixed, SortedParts allowed, Door.Ticket ticket, long timeoutMillis) {
+    private CompletableFuture<Response> save(MultiTenantSubmission mixed, SortedParts allowed, long timeoutMillis) {
         ticket.sending(mixed.pileOfEvent().size());
-        List<ShardWrite> screened = withinShare(allowed, ticket).writes();
+        List<ShardWrite> screened = withinShare(allowed).writes();
         List<ShardWrite> writes = new ArrayList<>(screened.size());
         for (ShardWrite write : screened) {
             if (write.done().isDone()) {
@@ -141,7 +211,7 @@ final class MultiTenantRequest {
     }
 
     /** A tenant that holds too much of the door's credit has the largest part of most requests. */
-    private static SortedParts withinShare(SortedParts parts, Door.Ticket ticket) {
+    private SortedParts withinShare(SortedParts parts) {
         int largest = parts.largest();
         ShardWrite write = largest < 0 ? null : parts.writeOfPart()[largest];
         if (write == null || write.isUrgent(parts.placeInWrite()[largest])) {
@@ -252,6 +322,44 @@ final class MultiTenantRequest {
         return bytes;
     }
 
+    /** One tenant's events, from their JSON to their outcomes. */
+    private final class TenantWrite {
+        private final String name;
+        private final Tenants.Tenant tenant;
+
+        TenantWrite(String name, Tenants.Tenant tenant) {
+            this.name = name;
+            this.tenant = tenant;
+        }
+
+        CompletableFuture<Submission> parse(byte[] json, int length, Function<EventParser, Submission> read) {
+            Upgrades upgrades = source.equals("segment") ? service.upgradesOf(tenant.entry()) : Upgrades.NONE;
+            EventParser parser = parserOf(json, length, new Recipient(name, tenant.spelling(), upgrades));
+            return intake.parse(call, length, () -> receipt.requireDated(read.apply(parser)));
+        }
+
+        /** Gives null if there was nothing to send, or the request has been answered meanwhile. */
+        CompletableFuture<@Nullable Outcomes> send(Submission events) {
+            return intake.audit()
+                    .around(
+                            call,
+                            events,
+                            _ -> name,
+                            () -> sendBatch(events.batch()),
+                            saved -> new EventResults.Part(events, saved));
+        }
+
+        private CompletableFuture<@Nullable Outcomes> sendBatch(EventBatch batch) {
+            if (isAnswered || batch.count() == 0) {
+                return completedFuture(null);
+            }
+            Supplier<CompletableFuture<Outcomes>> write =
+                    () -> service.write(tenant.entry(), tenant.spellingCode(), batch);
+            return tenants.quotas()
+                    .write(call, tenant.entry(), batch, () -> call.onLoop(() -> sendInTurn(name, write)));
+        }
+    }
+
     /** The write of a tenant that has to be looked up first. The others do not wait for that. */
     private final class LateTenant {
         private final MultiTenantSubmission.Unparsed events;
@@ -263,15 +371,12 @@ final class MultiTenantRequest {
         LateTenant(MultiTenantSubmission.Unparsed events) {
             this.events = events;
             outcomes = tenants.find(call, events.name()).thenCompose(tenant -> {
-                var recipient = new Recipient(events.name(), tenant.spelling(), service.upgradesOf(tenant.entry()));
-                return intake.parse(call, events.json().length, () -> receipt.requireDated(parse(recipient)))
-                        .thenCompose(submission -> intake.audit()
-                                .around(
-                                        call,
-                                        submission,
-                                        _ -> events.name(),
-                                        () -> send(tenant, submission),
-                                        saved -> new EventResults.Part(submission, saved)));
+                var write = new TenantWrite(events.name(), tenant);
+                return write.parse(events.json(), events.json().length, readerOfLists(call, source))
+                        .thenCompose(submission -> {
+                            parsed = new Parsed(tenant, submission);
+                            return write.send(submission);
+                        });
             });
         }
 
@@ -288,34 +393,11 @@ final class MultiTenantRequest {
                             parsed != null ? parsed.submission : judgedWithoutPolicy(), null, _ -> why.place());
         }
 
-        private CompletableFuture<@Nullable Outcomes> send(Tenants.Tenant tenant, Submission submission) {
-            parsed = new Parsed(tenant, submission);
-            if (isAnswered || submission.batch().count() == 0) {
-                return completedFuture(null);
-            }
-            return tenants.quotas()
-                    .write(
-                            call,
-                            tenant.entry(),
-                            submission.batch(),
-                            () -> call.onLoop(() -> sendInTurn(
-                                    events.name(),
-                                    () -> service.write(tenant.entry(), tenant.spellingCode(), submission.batch()))));
-        }
-
-        private Submission parse(Recipient recipient) {
-            var parser = new EventParser(events.json(), events.json().length, recipient, now)
-                    .from(receipt.originOf(call))
-                    .atLevel(intake.level())
-                    .notingLeads(Enrichment.isAsked(call));
-            return source.equals("segment")
-                    ? parser.segmentEvents()
-                    : parser.nativeEvents(EventIntake.hasWriteKey(call));
-        }
-
         private Submission judgedWithoutPolicy() {
             try {
-                return receipt.requireDated(parse(new Recipient(events.name(), new Normalisation(null, false))))
+                var recipient = new Recipient(events.name(), new Normalisation(null, false));
+                EventParser parser = parserOf(events.json(), events.json().length, recipient);
+                return receipt.requireDated(readerOfLists(call, source).apply(parser))
                         .withRefusalsOfEveryPolicy();
             } catch (RequestTooLargeException | HttpError perhapsOnlyThisWayOrForNow) {
                 return Submission.unjudged(events.eventCount());
