@@ -43,6 +43,7 @@ import io.idgraph.cli.testing.TrainCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.ServiceLoader;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -58,8 +59,11 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         usageHelpAutoWidth = true,
         sortOptions = false,
-        abbreviateSynopsis = true,
-        subcommands = {
+        abbreviateSynopsis = true)
+public final class Main {
+    private static final char UNDECODABLE = '\uFFFD';
+
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
@@ -108,10 +112,7 @@ import picocli.CommandLine.ScopeType;
             AcceptLossCommand.class,
             CensusCommand.class,
             TrainCommand.class,
-            BenchCommand.class,
-        })
-public final class Main {
-    private static final char UNDECODABLE = '\uFFFD';
+            BenchCommand.class);
 
     private Main() {}
 
@@ -130,9 +131,7 @@ public final class Main {
             err.flush();
             return CommandLine.ExitCode.USAGE;
         }
-        var commands = new CommandLine(new Main());
-        ServiceLoader.load(CheckoutCommand.class).forEach(commands::addSubcommand);
-        int exitCode = commands.setOut(out)
+        int exitCode = commandsFor(args).setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
                 .setOverwrittenOptionsAllowed(true)
@@ -142,6 +141,19 @@ public final class Main {
                 .execute(args);
         err.flush();
         return out.checkError() && exitCode == Exit.OK ? Exit.FAILED : exitCode;
+    }
+
+    /** Reading every command's options would take longer than most commands do. */
+    private static CommandLine commandsFor(String... args) {
+        var commands = new CommandLine(new Main());
+        for (Class<?> command : COMMANDS) {
+            if (args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0])) {
+                return commands.addSubcommand(command);
+            }
+        }
+        COMMANDS.forEach(commands::addSubcommand);
+        ServiceLoader.load(CheckoutCommand.class).forEach(commands::addSubcommand);
+        return commands;
     }
 
     static final class Version implements CommandLine.IVersionProvider {
