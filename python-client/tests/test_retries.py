@@ -223,3 +223,16 @@ def test_a_long_poll_that_a_proxy_cuts_is_asked_again_with_less_wait(stubs: Stub
     client.tenant("shop").changes(0, wait=30)
     client.call("POST", "/v1/changes", {"after": {"shop": 0}, "wait": 20})
     assert waits == [30, 7, 7]
+
+
+def test_a_cluster_that_is_slow_for_all_is_given_time_to_answer(stubs: Stubs, clock: Clock) -> None:
+    def slow(seen: Seen) -> Reply:
+        clock.sleep(0.6)
+        return saved(seen)
+
+    stub = stubs(slow)
+    client = Client(stub.url, "key")
+    for pause in (0, 11, 0):
+        client.send([("a", link(1)), ("b", link(1))])
+        clock.sleep(pause)
+    assert [seen.query["timeout"] for seen in stub.seen] == ["1000", "7000", "1000"]

@@ -22,6 +22,7 @@ from ._transport import Answer, Query, Request
 # How long healthy tenants wait for a late one in their request.
 FIRST_WAIT_SECONDS = 1
 NODE_WAIT_SECONDS = 7
+BUSY_MEMORY_SECONDS = 10
 # The rest of an attempt's time is for the answer's way back.
 NODE_SHARE = 0.8
 OVER_QUOTA_SECONDS = 1
@@ -62,6 +63,8 @@ class Writer:
     def __init__(self, caller: Caller, positions: Positions) -> None:
         self._caller = caller
         self._positions = positions
+        # While the whole cluster is slow, a short first wait would only have all its work sent again.
+        self._busy_until = 0.0
         self.routes = caller.router.routes
 
     def send(self, events: Iterable[tuple[str, Event]], way: Way) -> list[Result]:
@@ -85,7 +88,7 @@ class Writer:
 
     def post(self, parts: Sequence[Part], way: Way) -> None:
         """Gives each part its final results, and a failure if its tenant can go no further."""
-        call = self._call_for(parts, way)
+        call, began, was_troubled = self._call_for(parts, way), monotonic(), parts[0].backlog.is_troubled
         try:
             answer = self._caller.call(call)
         except IdgraphError as error:
@@ -100,6 +103,9 @@ class Writer:
                 handed_back = [part for part in parts if part.waits_for and part.waits_for.code == "overloaded"]
                 for part in sorted(handed_back, key=lambda each: -len(each.events))[:TOO_BUSY_AT_ONCE_MAX]:
                     part.backlog.is_too_busy, part.backlog.not_before = True, monotonic()
+        has_late_tenant = any(part.waits_for and part.waits_for.status != 429 for part in parts)
+        if monotonic() - began > FIRST_WAIT_SECONDS / 2 and not was_troubled and not has_late_tenant:
+            self._busy_until = monotonic() + BUSY_MEMORY_SECONDS
         for part in parts:
             if part.failure:
                 self.wait_out(part.backlog)
@@ -132,7 +138,8 @@ class Writer:
             nodes = routes.nodes_in(routes.cell_of(first.tenant))
             return random.sample(nodes, len(nodes))
 
-        wait = FIRST_WAIT_SECONDS if len(parts) > 1 and not first.is_troubled else NODE_WAIT_SECONDS
+        is_hurried = len(parts) > 1 and not first.is_troubled and monotonic() >= self._busy_until
+        wait = FIRST_WAIT_SECONDS if is_hurried else NODE_WAIT_SECONDS
         millis = max(1, int(1000 * min(wait, NODE_SHARE * self._caller.timeout)))
         is_own = way.takes_own_path(first)
         query: Query = {"tenant_id": way.tenant_id} if is_own else {"timeout": millis}
