@@ -3,7 +3,7 @@ package io.idgraph.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.BufferedReader;
+import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,6 +12,7 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,24 +21,24 @@ public final class Export implements AutoCloseable {
     /** Behind some proxies a stream that was cut off ends as a whole one does, so only its last line can tell. */
     static final Request REQUEST = Request.get("export").with("end", true);
 
-    private static final String END = "{\"end\":";
-    private static final String ERROR = "{\"error\":";
+    private static final byte[] END = "{\"end\":".getBytes(UTF_8);
+    private static final byte[] ERROR = "{\"error\":".getBytes(UTF_8);
 
     private record Head(long asOf, String cursor) {}
 
     private final InputStream stream;
-    private final BufferedReader lines;
-    private final String firstLine;
+    private final ByteLines lines;
+    private final byte[] firstLine;
     private final Head head;
-    private @Nullable String lineAhead;
+    private byte @Nullable [] lineAhead;
     private long profilesRead;
 
     Export(InputStream stream) {
         this.stream = stream;
-        this.lines = new BufferedReader(new InputStreamReader(stream, UTF_8));
+        this.lines = new ByteLines(stream);
         try {
             this.firstLine = readLine();
-            this.head = parse(firstLine, Head.class);
+            this.head = Json.read(firstLine, Head.class);
         } catch (IdgraphException e) {
             close();
             throw e;
@@ -54,16 +55,17 @@ public final class Export implements AutoCloseable {
     }
 
     public void forEach(Consumer<Profile> action) {
-        for (String line = nextProfile(); line != null; line = nextProfile()) {
-            action.accept(parse(line, Profile.class));
+        for (byte[] line = nextProfile(); line != null; line = nextProfile()) {
+            action.accept(Json.read(line, Profile.class));
         }
     }
 
     /** Copies the export as JSON Lines: its position, and then its profiles. */
     public void transferTo(OutputStream out) throws IOException {
-        Writer text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
-        for (String line = firstLine; line != null; line = nextProfile()) {
-            text.append(line).append('\n');
+        OutputStream text = new BufferedOutputStream(out, 64 << 10);
+        for (byte[] line = firstLine; line != null; line = nextProfile()) {
+            text.write(line);
+            text.write('\n');
         }
         text.flush();
     }
@@ -74,10 +76,10 @@ public final class Export implements AutoCloseable {
     }
 
     /** Null at the end. The line before a failure may be unfinished, so a profile counts once another line follows. */
-    private @Nullable String nextProfile() {
-        String line = lineAhead == null ? readLine() : lineAhead;
-        if (line.startsWith(END)) {
-            long profiles = parse(line, JsonNode.class).path("profiles").asLong(-1);
+    private byte @Nullable [] nextProfile() {
+        byte[] line = lineAhead == null ? readLine() : lineAhead;
+        if (startsWith(line, END)) {
+            long profiles = Json.read(line, JsonNode.class).path("profiles").asLong(-1);
             if (profiles != profilesRead) {
                 throw IdgraphException.unreadable(new IOException(profilesRead + " of " + profiles + " profiles came"));
             }
@@ -86,7 +88,7 @@ public final class Export implements AutoCloseable {
         }
         rejectError(line);
         lineAhead = readLine();
-        if (lineAhead.startsWith(ERROR) && !Json.isOneObject(line.getBytes(UTF_8))) {
+        if (startsWith(lineAhead, ERROR) && !Json.isOneObject(line)) {
             rejectError(lineAhead);
         }
         profilesRead++;
@@ -94,9 +96,9 @@ public final class Export implements AutoCloseable {
     }
 
     /** A node that cannot finish an export says why in a last line. */
-    private static void rejectError(String line) {
-        if (line.startsWith(ERROR)) {
-            JsonNode error = parse(line, JsonNode.class);
+    private static void rejectError(byte[] line) {
+        if (startsWith(line, ERROR)) {
+            JsonNode error = Json.read(line, JsonNode.class);
             throw new IdgraphException(
                     IdgraphException.NO_ANSWER,
                     error.path("error").asText(),
@@ -105,19 +107,15 @@ public final class Export implements AutoCloseable {
         }
     }
 
-    private String readLine() {
+    private byte[] readLine() {
         try {
-            String line = lines.readLine();
-            if (line == null) {
-                throw new EOFException("the export has no last line");
-            }
-            return line;
+            return lines.next();
         } catch (IOException e) {
             throw IdgraphException.unreadable(e);
         }
     }
 
-    private static <T> T parse(String line, Class<T> type) {
-        return Json.read(line.getBytes(UTF_8), type);
+    private static boolean startsWith(byte[] line, byte[] start) {
+        return Arrays.equals(line, 0, Math.min(line.length, start.length), start, 0, start.length);
     }
 }

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One tenant's graph. Thread-safe. Every method that makes a call may throw {@link IdgraphException}. */
 public final class Tenant {
-    private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_-]{0,62}");
+    private static final int NAME_LENGTH_MAX = 63;
 
-    static final String NAME_RULE = "a tenant's name matches " + NAME;
+    static final String NAME_RULE = "a tenant's name matches [a-z0-9][a-z0-9_-]{0,62}";
 
     record Wanted(
             List<String> identifiers,
@@ -95,7 +95,13 @@ public final class Tenant {
 
     /** Whether a tenant can have this name. */
     public static boolean isName(String name) {
-        return NAME.matcher(name).matches();
+        // A writer asks for each event, and a regular expression would be a tenth of its cost.
+        boolean isValid = !name.isEmpty() && name.length() <= NAME_LENGTH_MAX;
+        for (int i = 0; isValid && i < name.length(); i++) {
+            char c = name.charAt(i);
+            isValid = (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || (i > 0 && (c == '_' || c == '-'));
+        }
+        return isValid;
     }
 
     /** Creates the tenant if it is new, and sets the policy fields given, by their names in the API. */
@@ -280,6 +286,11 @@ public final class Tenant {
      */
     public ChangePage changes(String cursor, Duration wait) {
         return call(Request.get("changes").with("cursor", cursor).waiting(wait), ChangePage.class);
+    }
+
+    /** Makes a call of {@code changes} or {@code log}, whose entries are in this field, and leaves {@link #position} as it is. */
+    public PageOfLines pageOfLines(Request request, String field) {
+        return PageOfLines.of(exchange(request, Http.WHOLE), field);
     }
 
     /** The next entries of the log after a position. Empty only at the end. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.FakeNode.Reply;
 import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,6 +16,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +53,33 @@ class ExportTest {
                     .isInstanceOf(IdgraphException.class);
             assertThatThrownBy(() -> read.forEach(profile -> {})).isInstanceOf(IdgraphException.class);
         }
+    }
+
+    @Test
+    void linesOfAnyLengthAreSplitWhereverTheReadsEnd() throws IOException {
+        var random = new Random(1);
+        List<String> lines = Stream.generate(() -> "\u00e9".repeat(1 + random.nextInt(1 << random.nextInt(18))))
+                .limit(200)
+                .toList();
+        var split = new ByteLines(new ByteArrayInputStream(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)) {
+            @Override
+            public synchronized int read(byte[] bytes, int offset, int length) {
+                return super.read(bytes, offset, Math.min(length, 1 + random.nextInt(100_000)));
+            }
+        });
+
+        for (String line : lines) {
+            assertThat(new String(split.next(), StandardCharsets.UTF_8)).isEqualTo(line);
+        }
+        assertThatThrownBy(split::next).isInstanceOf(EOFException.class);
+    }
+
+    @Test
+    void aPageIsPassedOnEntryByEntry() {
+        node.behaviour = call -> Reply.ok("{'other':{'events':[1]},'events':[{'position':3,'id':'\u00e9}\\''},{'a':[{}],'position':4}]}");
+
+        assertThat(node.client().build().tenant("shop").pageOfLines(Request.get("log"), "events"))
+                .isEqualTo(new PageOfLines("{'position':3,'id':'\u00e9}\\''}\n{'a':[{}],'position':4}\n".replace('\'', '"'), 2, "4"));
     }
 
     @Test

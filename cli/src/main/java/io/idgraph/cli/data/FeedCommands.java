@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.IdgraphException;
+import io.idgraph.client.PageOfLines;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
@@ -37,8 +38,8 @@ public final class FeedCommands {
         }
 
         @Override
-        JsonNode page(Tenant tenant, Request request) {
-            return tenant.call(effective ? request.with("effective", true) : request);
+        Request withOptions(Request request) {
+            return effective ? request.with("effective", true) : request;
         }
     }
 
@@ -54,8 +55,8 @@ public final class FeedCommands {
         }
 
         @Override
-        JsonNode page(Tenant tenant, Request request) {
-            return tenant.call(follow ? request.waiting(LONG_POLL) : request);
+        Request withOptions(Request request) {
+            return follow ? request.waiting(LONG_POLL) : request;
         }
 
         @Override
@@ -87,62 +88,38 @@ public final class FeedCommands {
             return false;
         }
 
-        /** It has no entries at the end. */
-        JsonNode page(Tenant tenant, Request request) {
-            return tenant.call(request);
-        }
+        abstract Request withOptions(Request request);
 
         @Override
         public Integer call() throws IOException {
             Tenant tenant = patientTenant(Duration.ofMinutes(1));
             long left = wanted;
-            CompletableFuture<JsonNode> next = fetch(tenant, start, left);
-            ObjectWriter json = new ObjectMapper()
-                    .writer()
-                    .withRootValueSeparator("\n")
-                    .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
-                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
-            for (JsonNode page = join(next);
-                    !page.path(field).isEmpty() || (follows() && left > 0);
-                    page = join(next)) {
-                left -= page.path(field).size();
+            CompletableFuture<PageOfLines> next = fetch(tenant, start, left);
+            for (PageOfLines page = join(next); page.count() > 0 || (follows() && left > 0); page = join(next)) {
+                left -= page.count();
                 // The next page is fetched while this one is printed.
-                next = fetch(tenant, endOf(page), left);
-                if (!print(json, page.path(field))) {
+                next = fetch(tenant, page.end(), left);
+                terminal.out().write(page.lines());
+                if (terminal.out().checkError()) {
                     return Exit.FAILED;
                 }
             }
             return Exit.OK;
         }
 
-        /** The effective log has no cursors. */
-        private String endOf(JsonNode page) {
-            JsonNode last = page.path(field).path(page.path(field).size() - 1);
-            return page.path("cursor").asText(last.path("position").asText());
-        }
-
-        private CompletableFuture<JsonNode> fetch(Tenant tenant, String after, long left) {
-            Request request = Request.get(path)
+        private CompletableFuture<PageOfLines> fetch(Tenant tenant, String after, long left) {
+            Request request = withOptions(Request.get(path)
                     .with(after.matches("[cl]\\d.*") ? "cursor" : "after", after)
-                    .with("limit", Math.min(left, PAGE));
-            return CompletableFuture.supplyAsync(() -> left > 0 ? page(tenant, request) : MissingNode.getInstance());
+                    .with("limit", Math.min(left, PAGE)));
+            return CompletableFuture.supplyAsync(() -> left > 0 ? tenant.pageOfLines(request, field) : new PageOfLines("", 0, after));
         }
 
-        private static JsonNode join(CompletableFuture<JsonNode> page) {
+        private static PageOfLines join(CompletableFuture<PageOfLines> page) {
             try {
                 return page.join();
             } catch (CompletionException e) {
                 throw e.getCause() instanceof IdgraphException rejected ? rejected : e;
             }
-        }
-
-        /** False once nobody reads the output. */
-        private boolean print(ObjectWriter json, JsonNode page) throws IOException {
-            try (SequenceWriter lines = json.writeValues(terminal.out())) {
-                lines.writeAll(page);
-            }
-            terminal.out().println();
-            return !terminal.out().checkError();
         }
     }
 }
