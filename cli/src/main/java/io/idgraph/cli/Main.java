@@ -131,7 +131,8 @@ public final class Main {
             err.flush();
             return CommandLine.ExitCode.USAGE;
         }
-        int exitCode = commandsFor(args).setOut(out)
+        int exitCode = commandsFor(args)
+                .setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
                 .setOverwrittenOptionsAllowed(true)

@@ -41,7 +41,12 @@ public record PageOfLines(String lines, int count, String end) {
                     json.skipChildren();
                 }
             }
-            String end = cursor != null ? cursor : Json.MAPPER.readTree(lines.substring(lastLine)).path("position").asText();
+            String end = cursor != null
+                    ? cursor
+                    : Json.MAPPER
+                            .readTree(lines.substring(lastLine))
+                            .path("position")
+                            .asText();
             return new PageOfLines(lines.toString(), count, end);
         } catch (IOException e) {
             throw IdgraphException.unreadable(e);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.FakeNode.Reply;
-import java.io.ByteArrayOutputStream;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -61,12 +61,13 @@ class ExportTest {
         List<String> lines = Stream.generate(() -> "\u00e9".repeat(1 + random.nextInt(1 << random.nextInt(18))))
                 .limit(200)
                 .toList();
-        var split = new ByteLines(new ByteArrayInputStream(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)) {
-            @Override
-            public synchronized int read(byte[] bytes, int offset, int length) {
-                return super.read(bytes, offset, Math.min(length, 1 + random.nextInt(100_000)));
-            }
-        });
+        var split =
+                new ByteLines(new ByteArrayInputStream(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)) {
+                    @Override
+                    public synchronized int read(byte[] bytes, int offset, int length) {
+                        return super.read(bytes, offset, Math.min(length, 1 + random.nextInt(100_000)));
+                    }
+                });
 
         for (String line : lines) {
             assertThat(new String(split.next(), StandardCharsets.UTF_8)).isEqualTo(line);
@@ -76,10 +77,12 @@ class ExportTest {
 
     @Test
     void aPageIsPassedOnEntryByEntry() {
-        node.behaviour = call -> Reply.ok("{'other':{'events':[1]},'events':[{'position':3,'id':'\u00e9}\\''},{'a':[{}],'position':4}]}");
+        node.behaviour = call -> Reply.ok(
+                "{'other':{'events':[1]},'events':[{'position':3,'id':'\u00e9}\\''},{'a':[{}],'position':4}]}");
 
         assertThat(node.client().build().tenant("shop").pageOfLines(Request.get("log"), "events"))
-                .isEqualTo(new PageOfLines("{'position':3,'id':'\u00e9}\\''}\n{'a':[{}],'position':4}\n".replace('\'', '"'), 2, "4"));
+                .isEqualTo(new PageOfLines(
+                        "{'position':3,'id':'\u00e9}\\''}\n{'a':[{}],'position':4}\n".replace('\'', '"'), 2, "4"));
     }
 
     @Test

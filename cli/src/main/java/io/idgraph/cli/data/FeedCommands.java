@@ -1,12 +1,5 @@
 package io.idgraph.cli.data;
 
-import com.fasterxml.jackson.core.StreamWriteFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectWriter;
-import com.fasterxml.jackson.databind.SequenceWriter;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.IdgraphException;
@@ -111,7 +104,8 @@ public final class FeedCommands {
             Request request = withOptions(Request.get(path)
                     .with(after.matches("[cl]\\d.*") ? "cursor" : "after", after)
                     .with("limit", Math.min(left, PAGE)));
-            return CompletableFuture.supplyAsync(() -> left > 0 ? tenant.pageOfLines(request, field) : new PageOfLines("", 0, after));
+            return CompletableFuture.supplyAsync(
+                    () -> left > 0 ? tenant.pageOfLines(request, field) : new PageOfLines("", 0, after));
         }
 
         private static PageOfLines join(CompletableFuture<PageOfLines> page) {

@@ -3,10 +3,8 @@ package io.idgraph.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.Export;
-import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import org.apache.commons.csv.CSVFormat;
 
@@ -25,7 +23,11 @@ public final class ProfileTable {
         export.forEach(profile -> {
             for (String identifier : profile.identifiers()) {
                 rows.append(isPlain(identifier) ? identifier : FORMAT.format(identifier));
-                rows.append(',').append(profile.profileId()).append(',').append(profile.version()).append('\n');
+                rows.append(',')
+                        .append(profile.profileId())
+                        .append(',')
+                        .append(profile.version())
+                        .append('\n');
             }
             if (rows.length() >= CHARACTERS_PER_WRITE) {
                 flush(rows, out);
