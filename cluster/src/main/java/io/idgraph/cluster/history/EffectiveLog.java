@@ -16,15 +16,20 @@ public final class EffectiveLog {
 
     private EffectiveLog() {}
 
-    public static void append(History history, int tenant, byte[] rows, int recordBytesWanted) {
+    /** @param lastPosition that of the last row */
+    public static void append(History history, int tenant, byte[] rows, long lastPosition, int recordBytesWanted) {
         var in = new ByteReader(rows);
-        for (int start = 0; in.hasMore(); ) {
-            long position = Effects.skipRow(in);
-            int bytes = in.position() - start;
-            if (bytes >= recordBytesWanted || !in.hasMore()) {
-                history.append(tenant, position, bytes, ChainLink.NONE, bytes).raw(rows, start, bytes);
-                start += bytes;
+        while (in.hasMore()) {
+            int start = in.position();
+            long position = lastPosition;
+            if (in.remaining() <= recordBytesWanted) {
+                in.skip(in.remaining());
             }
+            while (in.hasMore() && in.position() - start < recordBytesWanted) {
+                position = Effects.skipRow(in);
+            }
+            int bytes = in.position() - start;
+            history.append(tenant, position, bytes, ChainLink.NONE, bytes).raw(rows, start, bytes);
         }
     }
 

@@ -79,13 +79,17 @@ public final class Changes {
         return Arrays.copyOfRange(changes, start, end);
     }
 
-    /** Hands out the changes in order, in runs of whole positions. Only a run of one position passes {@code bytesMax}. */
+    /**
+     * Hands out the changes in order, in runs of whole positions. Only a run of one position passes {@code bytesMax}.
+     *
+     * @param lastPosition that of the last change
+     */
     public static void forEachRun(
             byte[] changes, long lastPosition, int bytesMax, ObjLongConsumer<ByteReader> runAndLastPosition) {
         ByteReader in = new ByteReader(changes);
         int runStart = 0;
-        long runPosition = 0;
-        while (in.hasMore()) {
+        long runPosition = lastPosition;
+        while (in.hasMore() && changes.length > bytesMax) {
             int start = in.position();
             long position = in.fork().varint();
             if (position == lastPosition) {
@@ -263,6 +267,10 @@ public final class Changes {
             }
             out.reserve(2 * TAIL_BYTES);
             return out.varint(position);
+        }
+
+        public long lastPosition() {
+            return lastPosition;
         }
 
         public int byteSize() {

@@ -85,6 +85,7 @@ public final class Effects {
     public static final class Writer {
         private final ByteWriter rows = new ByteWriter(0);
         private final ByteWriter notes = new ByteWriter(0);
+        private long lastPosition;
 
         /** For the event that is added next. */
         public void note(Kind kind, int first, int second) {
@@ -97,9 +98,14 @@ public final class Effects {
         }
 
         public void add(long position, EventCursor event) {
+            lastPosition = position;
             event.writeOne(rows.varint(position));
             rows.varint(notes.size()).raw(notes.array(), 0, notes.size());
             notes.resize(0);
+        }
+
+        public long lastPosition() {
+            return lastPosition;
         }
 
         public int byteSize() {

@@ -91,6 +91,15 @@ final class PlainLinks {
         return handle;
     }
 
+    /** For the link that was applied last: the members that it names, as a set. */
+    long membersOf(EventCursor link) {
+        long set = 0;
+        for (int i = 0; i < link.identifierCount(); i++) {
+            set |= 1L << members[i];
+        }
+        return set;
+    }
+
     private boolean findEnds(Home home, Slice slice, EventCursor link, long[] keys) {
         byte[] array = link.array();
         lone = NONE;

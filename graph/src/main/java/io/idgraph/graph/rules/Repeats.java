@@ -104,10 +104,24 @@ public final class Repeats {
     void remember(Slice slice, long handle, Scouted link) {
         packed.key = slice.keys().profile(handle);
         if (viewIfPacked(slice, packed.key) && isLinkedInRecord(link.event)) {
-            LittleEndian.putLong(start, 0, record.word(0));
-            int headBytes = PackedProfile.headLength(start, 0);
-            slice.rememberRepeat(link.firstHash, link.secondHash, headBytes, packed);
+            rememberViewed(slice, link);
         }
+    }
+
+    /** The same for a link whose pairs are known to be linked, among this set of members. */
+    void remember(Slice slice, long handle, Scouted link, long linkedMembers) {
+        packed.key = slice.keys().profile(handle);
+        if (viewIfPacked(slice, packed.key)) {
+            packed.members = linkedMembers;
+            packed.edges = PackedProfile.findEdges(record, linkedMembers);
+            rememberViewed(slice, link);
+        }
+    }
+
+    private void rememberViewed(Slice slice, Scouted link) {
+        LittleEndian.putLong(start, 0, record.word(0));
+        int headBytes = PackedProfile.headLength(start, 0);
+        slice.rememberRepeat(link.firstHash, link.secondHash, headBytes, packed);
     }
 
     private boolean viewIfPacked(Slice slice, long profileKey) {

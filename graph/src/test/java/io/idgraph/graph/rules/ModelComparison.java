@@ -20,6 +20,7 @@ import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
@@ -34,6 +35,7 @@ import io.idgraph.testkit.model.Model;
 import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
 import io.idgraph.testkit.model.Profile;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -101,6 +103,7 @@ final class ModelComparison {
             Decided step = Rules.decide(tenant.home, tenant.slice, batch, done, 1L << random.nextInt(10));
             changes.raw(step.changes());
             List<Change> decoded = Changes.decode(tenant.keys, step.changes());
+            requireLastPositions(step, decoded);
             for (int i = 0; i < step.eventCount(); i++) {
                 compareEvent(events.get(done++), step.outcomes(), i, decoded);
             }
@@ -111,6 +114,16 @@ final class ModelComparison {
         assertThat(changes.toBytes())
                 .isEqualTo(Rules.decideWithoutPlainLinks(unbroken.home, unbroken.slice, batch)
                         .changes());
+    }
+
+    /** The history files them under these, unread. */
+    private static void requireLastPositions(Decided step, List<Change> changes) {
+        if (!changes.isEmpty()) {
+            assertThat(step.lastChangeAt()).isEqualTo(changes.getLast().position());
+        }
+        for (var rows = new ByteReader(step.effects()); rows.hasMore(); ) {
+            assertThat(Effects.skipRow(rows) == step.lastEffectAt()).isEqualTo(!rows.hasMore());
+        }
     }
 
     void applyRepairsOfModel() {
