@@ -143,7 +143,7 @@ final class WriteRequest {
         tenants.meant().requireKey(call);
         receipt.requireDated(mixed.parsed());
         if (tenants.meant().followsAnyDeletion(call)) {
-            requireNoSuccessor(mixed);
+            requireNoLaterDeletion(mixed);
         }
         return intake.audit()
                 .around(
@@ -158,14 +158,12 @@ final class WriteRequest {
                         _ -> results.getFirst());
     }
 
-    /** The events of a name that nobody has are refused as ever. A successor that is only found later gets none either. */
-    private void requireNoSuccessor(MultiTenantSubmission mixed) {
+    /** Also for a name whose successor this node has yet to find, or only the retry would hear of the deletion, and could not pass it. */
+    private void requireNoLaterDeletion(MultiTenantSubmission mixed) {
         Stream.concat(
-                        Arrays.stream(mixed.parts().tenants()),
-                        mixed.unparsed().stream()
-                                .flatMap(events -> Stream.ofNullable(
-                                        tenants.administration().cachedTenant(events.name()))))
-                .forEach(tenant -> tenants.meant().requireNoLaterDeletion(call, tenant.name()));
+                        Arrays.stream(mixed.parts().tenants()).map(tenant -> tenant.name()),
+                        mixed.unparsed().stream().map(events -> events.name()))
+                .forEach(name -> tenants.meant().requireNoLaterDeletion(call, name));
     }
 
     private CompletableFuture<Response> save(MultiTenantSubmission mixed, SortedParts allowed, long timeoutMillis) {

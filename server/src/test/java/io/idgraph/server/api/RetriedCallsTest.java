@@ -206,6 +206,15 @@ class RetriedCallsTest {
     }
 
     @Test
+    void aRequestForManyTenantsHearsOfADeletionBeforeThereIsASuccessor() {
+        long before = admin.get("/v1/key").ok().get("last_deletion").asLong();
+        delete(path);
+        String event = "{tenant:'" + nameOf(path) + "',ts:1,identifiers:['cookie:c1']}";
+
+        admin.post("/v1/events?last_deletion=" + before, event).fails(410, "tenant_deleted");
+    }
+
+    @Test
     void butARetryMakesOneWhoseNameWasFreedBefore() {
         delete(path);
         script.add(_ -> LOST);
