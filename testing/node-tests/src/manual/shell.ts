@@ -8,7 +8,7 @@ import { LAUNCHER } from "../cluster.js";
 const PORT = Number(process.env.IDGRAPH_TEST_PORT ?? 20400);
 const END = "end of step, with status ";
 /** Only a slow machine prints these. */
-const PROGRESS = /^(retrying|restoring): |^[\d,]+ rows so far/;
+const PROGRESS = /^(retrying|restoring): |^[A-Z][a-z]+ing: \d+%/;
 
 /** A reader's terminal, in which `idgraph` and `./idgraph` use this test's ports in place of 7400 and up. */
 export class Shell {

@@ -19,8 +19,6 @@ final class BatchSender {
     /** Far below the API's limit: a larger request saves nothing more, and makes other tenants wait longer. */
     static final int TARGET_BYTES = 1 << 20;
 
-    private record Results(List<Result> results) {}
-
     private final UnaryOperator<byte[]> exchange;
     private final Predicate<IdgraphException> handsBack;
 
@@ -53,8 +51,7 @@ final class BatchSender {
     /** In one request, or else not at all: it is empty if a node or a proxy finds that too large. */
     Optional<List<Result>> sendWhole(List<byte[]> events) {
         try {
-            return Optional.of(
-                    Json.read(exchange.apply(lines(events)), Results.class).results());
+            return Optional.of(ResultsJson.read(exchange.apply(lines(events))));
         } catch (IdgraphException e) {
             if (e.status() != 413) {
                 throw e;
@@ -81,7 +78,7 @@ final class BatchSender {
         }
         List<Result> answered;
         try {
-            answered = Json.read(exchange.apply(lines(events)), Results.class).results();
+            answered = ResultsJson.read(exchange.apply(lines(events)));
         } catch (IdgraphException e) {
             if (handsBack.test(e)) {
                 results.addAll(Collections.nCopies(events.size(), Result.toResend(e.code(), e.getMessage())));

@@ -43,7 +43,49 @@ public final class EventJson {
 
     /** The bytes that a writer sends for it. */
     public static byte[] of(Event event) {
-        return Json.write(event);
+        if (!isPlainLink(event)) {
+            return Json.write(event);
+        }
+        StringBuilder json = new StringBuilder(160).append("{\"op\":\"link\"");
+        if (event.id() != null) {
+            json.append(",\"id\":\"").append(event.id()).append('"');
+        }
+        if (event.ts() != null) {
+            json.append(",\"ts\":").append(event.ts().longValue());
+        }
+        for (int i = 0; i < event.identifiers().size(); i++) {
+            json.append(i == 0 ? ",\"identifiers\":[\"" : "\",\"")
+                    .append(event.identifiers().get(i));
+        }
+        json.append("\"]");
+        if (event.confirmed() != null) {
+            json.append(",\"confirmed\":").append(event.confirmed().booleanValue());
+        }
+        return json.append('}').toString().getBytes(ISO_8859_1);
+    }
+
+    /** Nearly every event is one, and needs no escapes. Data binding would cost four times as much. */
+    private static boolean isPlainLink(Event event) {
+        boolean isPlain = "link".equals(event.op())
+                && event.scope() == null
+                && event.suppress() == null
+                && event.ifOnePerson() == null
+                && !event.identifiers().isEmpty()
+                && (event.id() == null || needsNoEscape(event.id()));
+        for (int i = 0; isPlain && i < event.identifiers().size(); i++) {
+            isPlain = needsNoEscape(event.identifiers().get(i));
+        }
+        return isPlain;
+    }
+
+    private static boolean needsNoEscape(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c < ' ' || c > '~' || c == '"' || c == '\\') {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether any of the events may be other than a link. It errs only towards yes, and costs less than parsing. */

@@ -49,7 +49,7 @@ public final class EventWriter implements AutoCloseable {
 
     /** Queues an event. Blocks while the buffer is full. */
     public CompletableFuture<Result> add(Event event) {
-        return scheduler.add(tenant, Json.write(event));
+        return scheduler.add(tenant, EventJson.of(event));
     }
 
     /**

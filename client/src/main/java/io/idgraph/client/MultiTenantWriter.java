@@ -112,7 +112,7 @@ public final class MultiTenantWriter implements AutoCloseable {
 
     /** Queues an event. Blocks while the tenant holds as much of the buffer as is still free, and throws if the tenant has failed. */
     public CompletableFuture<Result> add(String tenant, Event event) {
-        return enqueue(tenant, Json.write(event));
+        return enqueue(tenant, EventJson.of(event));
     }
 
     /**

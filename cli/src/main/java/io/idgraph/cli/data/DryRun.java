@@ -4,8 +4,8 @@ import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventJson;
 import io.idgraph.client.Result;
 import io.idgraph.connectors.file.Importer;
-import io.idgraph.connectors.file.PartRows;
 import io.idgraph.connectors.file.Row;
+import io.idgraph.connectors.file.Table;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MalformedJsonException;
 import io.idgraph.server.intake.Recipient;
@@ -18,7 +18,7 @@ import java.util.function.Function;
 
 /** Judges a file's rows with a node's own parser, and sends nothing. It cannot know what would be held. */
 record DryRun(Function<String, Recipient> recipients, EventFormat format) {
-    void run(PartRows rows, Importer.Listener listener) throws IOException {
+    void run(Table rows, Importer.Listener listener) throws IOException {
         rows.rewind();
         for (Row row = rows.next(); row != null; row = rows.next()) {
             listener.finished(rows.partName(), row.line(), judge(row));

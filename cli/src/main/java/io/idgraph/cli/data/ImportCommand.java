@@ -12,24 +12,24 @@ import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Tenant;
 import io.idgraph.connectors.file.AllChecks;
 import io.idgraph.connectors.file.ColumnChoice;
-import io.idgraph.connectors.file.CsvHeader;
-import io.idgraph.connectors.file.CsvOptions;
-import io.idgraph.connectors.file.CsvRows;
 import io.idgraph.connectors.file.Fields;
 import io.idgraph.connectors.file.FileCheck;
+import io.idgraph.connectors.file.Formats;
+import io.idgraph.connectors.file.GroupReport;
+import io.idgraph.connectors.file.GroupedRows;
+import io.idgraph.connectors.file.Header;
+import io.idgraph.connectors.file.IdentifierTable;
 import io.idgraph.connectors.file.Importer;
-import io.idgraph.connectors.file.JsonLines;
-import io.idgraph.connectors.file.Part;
 import io.idgraph.connectors.file.PartRows;
-import io.idgraph.connectors.file.Routing;
-import io.idgraph.connectors.file.Rows;
 import io.idgraph.connectors.file.Sightings;
+import io.idgraph.connectors.file.Table;
+import io.idgraph.connectors.file.TableOptions;
 import io.idgraph.connectors.file.TenantChecks;
-import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
 import io.idgraph.server.intake.Recipient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -50,8 +50,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description = {
-            "Load a CSV or JSON Lines file, or a folder of them.",
-            "Each CSV row links its values in the columns that are well known, such as Email or user_id, or named"
+            "Load a CSV, Parquet or JSON Lines file, or a folder of them.",
+            "Each row of a table links its values in the columns that are well known, such as Email or user_id, or named"
                     + " here. A row's time comes from a ts column, and is 0 without one. Importing a file again changes"
                     + " nothing."
         })
@@ -70,6 +70,9 @@ public final class ImportCommand implements Callable<Integer> {
     @Mixin
     private Connection connection = new Connection();
 
+    @Mixin
+    private GroupingOptions grouping = new GroupingOptions();
+
     @Option(
             names = {"-t", "--tenant"},
             order = 0,
@@ -81,7 +84,7 @@ public final class ImportCommand implements Callable<Integer> {
             names = "--tenant-from",
             order = 1,
             paramLabel = "PLACE",
-            description = "Instead, where each row names its tenant: column:NAME in CSV, or field[:PATH] in JSON.")
+            description = "Instead, where each row names its tenant: column:NAME in a table, or field[:PATH] in JSON.")
     private @Nullable String tenantFrom;
 
     @Parameters(paramLabel = "PATH", description = "A file, which may end in .gz, a folder, or - for standard input.")
@@ -114,7 +117,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Option(
             names = "--confirmed",
-            description = "Each CSV row's emails and phones are its person's own, so link second ones too.")
+            description = "Each row's emails and phones are its person's own, so link second ones too.")
     private boolean confirmed;
 
     @Option(
@@ -152,13 +155,71 @@ public final class ImportCommand implements Callable<Integer> {
         // A dry run goes on without the cluster, so it waits only as long as it takes to try other nodes.
         var tenants = new ImportTenants(
                 () -> dryRun ? connection.client() : connection.patientClient(RETRY_FOR, terminal), terminal, dryRun);
-        try (var rows = new PartRows(encoding, (text, part) -> rowsOf(text, part, place, tenants))) {
+        Set<String> unread = new LinkedHashSet<>(ignored);
+        if (place != null) {
+            unread.add(place);
+        }
+        var columns = new ColumnChoice(renames, only, unread, accepted);
+        IdentifierTable layout = grouping.layout(columns, dryRun);
+        var table = new TableOptions(delimiter, columns, new Times(timeFormat, timeZone), confirmed, layout);
+        var formats = new Formats(
+                encoding,
+                table,
+                format,
+                whyNotJson(layout != null),
+                place,
+                name -> tenants.target(tenantOf(name)),
+                ignored,
+                tenants::remarkOnce);
+        try (var rows = new PartRows(formats)) {
             rows.include(file);
-            check(rows, place, tenants);
-            EventFormat eventFormat = rows.header() == null ? format : EventFormat.NATIVE;
-            return dryRun ? rehearse(rows, eventFormat, tenants) : load(rows, eventFormat, tenants.client());
+            Header header = rows.header();
+            if (header != null) {
+                header.describe(place).forEach(terminal::remark);
+            }
+            if (tenant == null) {
+                tenants.list();
+            }
+            if (layout != null) {
+                return importGroups(rows, layout, tenants);
+            }
+            check(rows, header == null ? new Fields.InJson(accepted) : header, tenants);
+            return send(rows, header != null, tenants);
         } catch (UncheckedIOException e) {
             throw e.getCause();
+        }
+    }
+
+    private int importGroups(PartRows rows, IdentifierTable layout, ImportTenants tenants) throws IOException {
+        String aliasType = grouping.aliasType();
+        if (tenant != null) {
+            tenants.terms(tenant, aliasType); // A large table takes long to sort.
+        }
+        try (var groups = new GroupedRows(name -> tenants.terms(tenantOf(name), aliasType), aliasType, confirmed)) {
+            groups.include(new ImportProgress("Sorting", rows, terminal));
+            terminal.remark(layout.describeTypes());
+            check(rows, layout, tenants);
+            try (Writer out = grouping.openReport(file)) {
+                int exitCode = send(groups, true, tenants);
+                if (!dryRun) {
+                    report(groups, out, tenants.client());
+                }
+                return exitCode;
+            }
+        }
+    }
+
+    private void report(GroupedRows groups, Writer out, IdgraphClient client) throws IOException {
+        var progress = new ImportProgress("Comparing", groups, terminal);
+        var report = new GroupReport(groups, name -> client.tenant(tenantOf(name))::resolveAll, tenant == null, out);
+        try {
+            terminal.say(report.write(progress::showIfDue) + ImportReport.elapsed());
+        } catch (IdgraphException e) {
+            if (e.status() != 403 || grouping.hasReport()) {
+                throw new IOException(
+                        "the rows were sent, but their report failed. It is safe to import them again", e);
+            }
+            terminal.remark("This key cannot look up what has become of the old profiles.");
         }
     }
 
@@ -188,35 +249,15 @@ public final class ImportCommand implements Callable<Integer> {
         return Objects.requireNonNullElse(tenant, namedByRow);
     }
 
-    private Rows rowsOf(TextFile text, Part part, @Nullable String place, ImportTenants tenants) throws IOException {
-        var routing = new Routing(place, name -> tenants.target(tenantOf(name)), part.partition(), ignored);
-        if (text.looksLikeJson()) {
-            return json(text, routing);
-        }
-        Set<String> unread = new LinkedHashSet<>(ignored);
-        if (place != null) {
-            unread.add(place);
-        }
-        var columns = new ColumnChoice(
-                renames, only, unread, accepted, part.partition().keySet());
-        var times = new Times(timeFormat, timeZone);
-        return new CsvRows(text, new CsvOptions(delimiter, columns, times, confirmed), routing);
-    }
-
-    private void check(PartRows rows, @Nullable String place, ImportTenants tenants) throws IOException {
-        CsvHeader header = rows.header();
-        if (header != null) {
-            header.describe(place).forEach(terminal::remark);
-        }
+    private void check(PartRows parts, Fields fields, ImportTenants tenants) throws IOException {
+        var rows = new ImportProgress("Checking", parts, terminal);
+        rows.rewind();
         List<String> objections;
         try (var sightings = new Sightings()) {
-            if (tenant != null) {
-                objections = FileCheck.run(checksFor(tenant, header, sightings, tenants), rows);
-            } else {
-                tenants.list();
-                long rowsKeptMax = Runtime.getRuntime().maxMemory() / CHECK_BYTES_PER_ROW;
-                objections = TenantChecks.run(name -> checksFor(name, header, sightings, tenants), rows, rowsKeptMax);
-            }
+            long rowsKeptMax = Runtime.getRuntime().maxMemory() / CHECK_BYTES_PER_ROW;
+            objections = tenant != null
+                    ? FileCheck.run(checksFor(tenant, fields, sightings, tenants), rows)
+                    : TenantChecks.run(name -> checksFor(name, fields, sightings, tenants), rows, rowsKeptMax);
         }
         if (!objections.isEmpty()) {
             objections.forEach(terminal::remark);
@@ -224,9 +265,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private List<FileCheck> checksFor(
-            String name, @Nullable CsvHeader header, Sightings sightings, ImportTenants tenants) {
-        Fields fields = header == null ? new Fields.InJson(accepted) : header;
+    private List<FileCheck> checksFor(String name, Fields fields, Sightings sightings, ImportTenants tenants) {
         return List.of(new AllChecks(
                 name,
                 fields,
@@ -237,14 +276,21 @@ public final class ImportCommand implements Callable<Integer> {
                 () -> tenants.remarkOnce(PARTIAL)));
     }
 
-    private int rehearse(PartRows rows, EventFormat eventFormat, ImportTenants tenants) throws IOException {
+    private int send(Table rows, boolean hasColumns, ImportTenants tenants) throws IOException {
+        EventFormat eventFormat = hasColumns ? EventFormat.NATIVE : format;
+        return dryRun
+                ? rehearse(new ImportProgress("Rehearsing", rows, terminal), eventFormat, tenants)
+                : load(new ImportProgress("Sending", rows, terminal), hasColumns, eventFormat, tenants.client());
+    }
+
+    private int rehearse(Table rows, EventFormat eventFormat, ImportTenants tenants) throws IOException {
         ImportReport report = new ImportReport(terminal);
         new DryRun(name -> new Recipient(tenantOf(name), tenants.spelling(tenantOf(name))), eventFormat)
                 .run(rows, report);
         return report.rehearsed() ? Exit.OK : Exit.REFUSED;
     }
 
-    private int load(PartRows rows, EventFormat eventFormat, IdgraphClient client) throws IOException {
+    private int load(Table rows, boolean hasColumns, EventFormat eventFormat, IdgraphClient client) throws IOException {
         ImportReport report = new ImportReport(terminal);
         try {
             if (tenant != null) {
@@ -265,7 +311,7 @@ public final class ImportCommand implements Callable<Integer> {
             }
             throw e;
         }
-        return report.done(rows.header() != null) ? Exit.OK : Exit.REFUSED;
+        return report.done(hasColumns) ? Exit.OK : Exit.REFUSED;
     }
 
     /** Each tenant that waits for its quota holds a few megabytes of it. */
@@ -273,17 +319,16 @@ public final class ImportCommand implements Callable<Integer> {
         return (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
     }
 
-    private Rows json(TextFile text, Routing routing) throws IOException {
-        if (!renames.isEmpty() || !only.isEmpty()) {
-            throw new IOException("the file is JSON, which has no columns to choose");
+    /** Null unless an option was given that is only for tables. */
+    private @Nullable String whyNotJson(boolean isGrouped) {
+        if (!renames.isEmpty() || !only.isEmpty() || isGrouped) {
+            return "the file is JSON, which has no columns to choose";
         }
         if (confirmed) {
-            throw new IOException("--confirmed is only for CSV. In JSON, each event says whether it is confirmed");
+            return "--confirmed is only for CSV and Parquet. In JSON, each event says whether it is confirmed";
         }
-        if (timeFormat != null || !timeZone.normalized().equals(ZoneOffset.UTC)) {
-            throw new IOException(
-                    "--time-zone and --time-format are only for CSV. Give each time in the JSON its offset");
-        }
-        return new JsonLines(text, format, routing, ignored);
+        return timeFormat != null || !timeZone.normalized().equals(ZoneOffset.UTC)
+                ? "--time-zone and --time-format are only for CSV and Parquet. Give each time in the JSON its offset"
+                : null;
     }
 }

@@ -8,20 +8,18 @@ import io.idgraph.connectors.Tally;
 import io.idgraph.connectors.file.Importer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.time.Duration;
+import java.lang.management.ManagementFactory;
 import java.util.Locale;
 
-/** Tells the user how an import goes: every refused row, the first ignored values, progress, and a summary. */
+/** Tells the user how an import goes: every refused row, the first ignored values, and a summary. */
 final class ImportReport implements Importer.Listener {
-    private static final long PROGRESS_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** A column of NULL would otherwise bury the refusals. */
     private static final int IGNORED_SHOWN = 20;
 
     private final Terminal terminal;
     private final Tally tally = new Tally();
-    private final long began = System.nanoTime();
-    private long progressAt = began;
+
     private String lastPart = "";
     private long lastLine;
     private long ignoredSeen;
@@ -60,11 +58,6 @@ final class ImportReport implements Importer.Listener {
                 terminal.remark("Further ignored values are only counted.");
             }
         }
-        if (System.nanoTime() - progressAt >= PROGRESS_NANOS) {
-            progressAt = System.nanoTime();
-            terminal.remark(String.format(
-                    Locale.ROOT, "%,d rows so far, %,.0f a second", tally.total(), tally.total() / seconds()));
-        }
     }
 
     @Override
@@ -83,15 +76,15 @@ final class ImportReport implements Importer.Listener {
     }
 
     /** Prints the summary. Returns whether every row was saved. */
-    boolean done(boolean isCsv) {
-        terminal.say(tally + String.format(Locale.ROOT, " (%.1f s)", seconds()));
+    boolean done(boolean hasColumns) {
+        terminal.say(tally + elapsed());
         if (expired > 0) {
             terminal.remark(String.format(
                     Locale.ROOT,
                     "Values left out as expired: %,d. Their rows have no time, or one before their type's horizon.",
                     expired));
         }
-        String remedy = isCsv ? "import the file again with --confirmed" : "send them in confirmed links";
+        String remedy = hasColumns ? "import the file again with --confirmed" : "send them in confirmed links";
         if (heldUnexplained > 0) {
             terminal.say(String.format(
                     Locale.ROOT,
@@ -132,7 +125,9 @@ final class ImportReport implements Importer.Listener {
         }
     }
 
-    private double seconds() {
-        return (System.nanoTime() - began) / 1e9;
+    /** Since the command began, so with its start and its checks. */
+    static String elapsed() {
+        return String.format(
+                Locale.ROOT, " (%.1f s)", ManagementFactory.getRuntimeMXBean().getUptime() / 1e3);
     }
 }

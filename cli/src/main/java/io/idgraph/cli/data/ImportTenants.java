@@ -1,11 +1,13 @@
 package io.idgraph.cli.data;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
+import io.idgraph.connectors.file.GroupedRows;
 import io.idgraph.connectors.file.LoginSample;
 import io.idgraph.connectors.file.Target;
 import io.idgraph.graph.identifier.Normalisation;
@@ -14,10 +16,13 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an import asks the cluster about its tenants, as far as its key may read. */
@@ -113,6 +118,32 @@ final class ImportTenants {
                 return new Normalisation(null, false);
             }
         });
+    }
+
+    /** Without the policy, grouping takes the default's limit, but sends no alias: as any other type it would join people. */
+    GroupedRows.Terms terms(String name, @Nullable String aliasType) {
+        JsonNode policy = MissingNode.getInstance();
+        try {
+            policy = client().tenant(name).call(Request.get());
+        } catch (IdgraphException e) {
+            if (aliasType != null) {
+                throw e;
+            }
+            goOnWithout(e, "A group may have one login, since the tenant's limits cannot be read");
+        }
+        List<String> aliasTypes =
+                policy.path("alias_types").valueStream().map(JsonNode::asText).toList();
+        if (aliasType != null && !aliasTypes.contains(aliasType)) {
+            throw new UncheckedIOException(new IOException(
+                    "nothing was imported, because %2$s is not among the alias_types of %1$s. Add it with: idgraph tenant policy %1$s --alias-types %3$s"
+                            .formatted(
+                                    name,
+                                    aliasType,
+                                    Stream.concat(aliasTypes.stream(), Stream.of(aliasType))
+                                            .collect(Collectors.joining(",")))));
+        }
+        int loginsMax = policy.isMissingNode() ? 1 : policy.at("/limits/login").asInt(Integer.MAX_VALUE);
+        return new GroupedRows.Terms(spelling(name), loginsMax, aliasTypes);
     }
 
     /** A policy that cannot be read is taken for the default. This changes no event, so an outage is left to the sending. */

@@ -40,7 +40,9 @@ public final class AllChecks implements FileCheck {
         Row judged = row instanceof Row.Json json && !json.claimsContacts() && !confirmsEmails.getAsBoolean()
                 ? json.takenAsConfirmed()
                 : row;
-        checks.forEach(check -> check.look(judged, person));
+        for (FileCheck check : checks) {
+            check.look(judged, person);
+        }
     }
 
     @Override

@@ -10,7 +10,7 @@ public final class BadFileException extends IOException {
         super("line " + line + ": " + problem);
     }
 
-    private BadFileException(String message) {
+    BadFileException(String message) {
         super(message);
     }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 
@@ -24,7 +23,8 @@ final class BrandSigns {
     /** A row of an ID. Rows that say the same have the same rank. */
     record Sighting(long rank, Map<String, String> brands, List<LinkedId> others, boolean isConfirmed, long line) {
         static Sighting of(Row row, List<LinkedId> others) {
-            long rank = Distinct.hash(new TreeMap<>(row.brands()) + " " + others + row.claimsContacts());
+            long rank =
+                    Distinct.mix(Person.hashOf(others) + 2L * row.brands().hashCode() + (row.claimsContacts() ? 1 : 0));
             return new Sighting(rank, Map.copyOf(row.brands()), others, row.claimsContacts(), row.line());
         }
 
@@ -55,13 +55,15 @@ final class BrandSigns {
     static Map<String, String> byColumn(Map<String, List<Sighting>> sightings) {
         Map<String, String> examples = new HashMap<>();
         sightings.entrySet().stream()
-                .sorted(Comparator.comparingLong(id ->
-                        id.getValue().stream().mapToLong(Sighting::line).min().orElseThrow()))
                 .collect(Collectors.groupingBy(id -> Person.typeOf(id.getKey())))
                 .forEach((_, ofType) -> {
                     Map<String, BrandSigns> columns = new HashMap<>();
                     ofType.stream()
                             .filter(id -> id.getValue().size() > 1)
+                            .sorted(Comparator.comparingLong(id -> id.getValue().stream()
+                                    .mapToLong(Sighting::line)
+                                    .min()
+                                    .orElseThrow()))
                             .forEach(id -> id.getValue().stream()
                                     .flatMap(row -> row.brands().keySet().stream())
                                     .distinct()

@@ -3,13 +3,13 @@ package io.idgraph.connectors.file;
 import io.idgraph.connectors.file.BrandSigns.Sighting;
 import io.idgraph.connectors.file.Person.LinkedId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a file that holds the customers of several businesses. A column such as {@code store_id} is as often one
@@ -26,22 +26,13 @@ final class Brands implements FileCheck {
     private final Set<String> namingTenant = new HashSet<>();
     private final Map<String, String> otherNames = new HashMap<>();
 
+    private final Sample<List<Sighting>> even = new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1));
+
     /** A small business may have no customer in an even sample, but it counts from where the large one began. */
-    private final List<Sample<List<Sighting>>> samples = List.of(
-            new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1)),
-            new Sample<>(SAMPLE_MAX, Brands::numberIn, () -> new ArrayList<>(1)));
+    private final Sample<List<Sighting>> lowest = new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1));
 
     Brands(String tenant) {
         this.tenant = tenant;
-    }
-
-    static long numberIn(String id) {
-        long number = 0;
-        for (int i = id.indexOf(':'); i < id.length() && number < Long.MAX_VALUE / 100; i++) {
-            int digit = Character.digit(id.charAt(i), 10);
-            number = digit < 0 ? number : 10 * number + digit;
-        }
-        return number;
     }
 
     @Override
@@ -54,33 +45,35 @@ final class Brands implements FileCheck {
             }
         });
         for (LinkedId id : person.ids()) {
-            if (id.isIssued()) {
-                note(id, person.besides(id), row);
+            List<LinkedId> others = id.isIssued() ? person.besides(id) : List.of();
+            if (!others.isEmpty()) {
+                note(even.of(id.text(), id.hash()), row, others);
+                note(lowest.of(id.text(), Sample.byNumber(id)), row, others);
             }
         }
     }
 
-    private void note(LinkedId id, List<LinkedId> others, Row row) {
-        for (Sample<List<Sighting>> sample : samples) {
-            List<Sighting> seen = others.isEmpty() ? null : sample.of(id.text());
-            if (seen == null) {
-                continue;
-            }
-            var sighting = Sighting.of(row, others);
-            if (seen.stream().noneMatch(earlier -> earlier.rank() == sighting.rank())) {
-                seen.add(sighting);
-                seen.sort(Comparator.comparingLong(Sighting::rank));
-                if (seen.size() > SIGHTINGS_PER_ID_MAX) {
-                    seen.removeLast();
-                }
+    private static void note(@Nullable List<Sighting> seen, Row row, List<LinkedId> others) {
+        if (seen == null) {
+            return;
+        }
+        var sighting = Sighting.of(row, others);
+        int place = 0;
+        while (place < seen.size() && seen.get(place).rank() < sighting.rank()) {
+            place++;
+        }
+        if (place == seen.size() || seen.get(place).rank() != sighting.rank()) {
+            seen.add(place, sighting);
+            if (seen.size() > SIGHTINGS_PER_ID_MAX) {
+                seen.removeLast();
             }
         }
     }
 
     @Override
     public List<String> objections() {
-        Map<String, List<Sighting>> all = new HashMap<>();
-        samples.forEach(sample -> all.putAll(sample.kept()));
+        Map<String, List<Sighting>> all = even.kept();
+        all.putAll(lowest.kept());
         Map<String, String> signs = new TreeMap<>(BrandSigns.byColumn(all));
         otherNames.forEach((column, other) -> {
             if (namingTenant.contains(column)
@@ -98,6 +91,6 @@ final class Brands implements FileCheck {
 
     @Override
     public boolean isPartial() {
-        return !otherNames.isEmpty() && samples.getFirst().isPartial();
+        return !otherNames.isEmpty() && even.isPartial();
     }
 }

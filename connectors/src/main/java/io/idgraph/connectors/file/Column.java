@@ -3,7 +3,7 @@ package io.idgraph.connectors.file;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of a CSV file.
+ * One column of a table.
  *
  * @param type an identifier type, {@link #TIME}, or null if the column is skipped
  * @param isVerbatim whether its values are taken as they stand

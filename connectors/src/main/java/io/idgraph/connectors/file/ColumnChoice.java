@@ -46,18 +46,35 @@ public record ColumnChoice(
                 .toList();
     }
 
+    ColumnChoice inFolders(Set<String> names) {
+        return new ColumnChoice(types, only, ignored, verbatim, names);
+    }
+
+    /** For a name in a table's column of types. That says that its values are identifiers, so an unknown one is read too. */
+    Column ofTypeNamed(String name) {
+        String type = typeOf(name);
+        if (type == null && only.isEmpty() && !has(ignored, name)) {
+            type = asOwnType(name);
+        }
+        return new Column(name, type, has(verbatim, name), false, false);
+    }
+
+    private static String asOwnType(String name) {
+        return name.toLowerCase(Locale.ROOT).replace(' ', '_');
+    }
+
     /** Whether a row with this cell may be the header. */
     boolean recognises(String name) {
         return KnownColumns.typeOf(name) != null || isNamed(name);
     }
 
     /** One of them is a cashier's, a referrer's or another system's, and only the user can say which. */
-    List<String> rivalLogins(List<Column> columns) {
+    List<String> rivalLogins(List<Column> columns, int fewest) {
         List<String> logins = columns.stream()
                 .filter(column -> "login".equals(column.type()) && !has(types.keySet(), column.name()))
                 .map(Column::name)
                 .toList();
-        return logins.size() > 1 ? logins : List.of();
+        return logins.size() >= fewest ? logins : List.of();
     }
 
     /** The same for other types, of which a person may have several, but hardly under one name. */
@@ -120,8 +137,7 @@ public record ColumnChoice(
             }
         }
         if (has(only, name) || has(verbatim, name)) {
-            return Objects.requireNonNullElse(
-                    KnownColumns.typeOf(name), name.toLowerCase(Locale.ROOT).replace(' ', '_'));
+            return Objects.requireNonNullElse(KnownColumns.typeOf(name), asOwnType(name));
         }
         return only.isEmpty() ? KnownColumns.typeOf(name) : null;
     }

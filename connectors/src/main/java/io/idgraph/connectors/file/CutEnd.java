@@ -16,23 +16,21 @@ final class CutEnd {
     /** A shorter file is likelier to be typed by hand than cut. */
     private static final int IDS_MIN = 20;
 
-    private final TextFile file;
     private final boolean endsInIds;
     private final Queue<String> above = new ArrayDeque<>();
 
-    CutEnd(TextFile file, CsvHeader header) {
-        this.file = file;
+    CutEnd(Header header) {
         Column last = header.columns().getLast();
         endsInIds = header.columns().size() > 1 && !last.isVerbatim() && KnownColumns.isIssued(last.type());
     }
 
-    /** Takes each row in turn, with the line on which it ends. */
-    boolean isAt(long line, List<String> cells) {
+    /** Takes each row in turn, and whether the file ends within it. */
+    boolean isAt(boolean endsWithin, List<String> cells) {
         String id = cells.getLast();
         if (!endsInIds || SpreadsheetCells.isMissing(id)) {
             return false;
         }
-        boolean isCut = file.endsWithin(line) && above.size() >= IDS_MIN && isLikeTheirStart(id);
+        boolean isCut = endsWithin && above.size() >= IDS_MIN && isLikeTheirStart(id);
         above.add(id);
         if (above.size() > IDS_KEPT) {
             above.remove();

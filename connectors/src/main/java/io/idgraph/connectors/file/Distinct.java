@@ -2,7 +2,7 @@ package io.idgraph.connectors.file;
 
 import java.util.Arrays;
 
-/** Counts different texts: exactly while they are few, and then by how close their lowest hashes lie. */
+/** Counts different hashes: exactly while they are few, and then by how close the lowest lie. */
 final class Distinct {
     private static final int EXACT_MAX = 128;
 
@@ -14,11 +14,14 @@ final class Distinct {
         for (int i = 0; i < text.length(); i++) {
             hash = (hash ^ (hash >>> 29) ^ text.charAt(i)) * 0x9E3779B97F4A7C15L;
         }
-        return ((hash ^ (hash >>> 32)) * 0xBF58476D1CE4E5B9L) >>> 1;
+        return mix(hash);
     }
 
-    void add(String text) {
-        long hash = hash(text);
+    static long mix(long bits) {
+        return ((bits ^ (bits >>> 32)) * 0xBF58476D1CE4E5B9L) >>> 1;
+    }
+
+    void add(long hash) {
         int place = -Arrays.binarySearch(lowest, hash) - 1;
         if (place >= 0 && place < EXACT_MAX) {
             lowest = Arrays.copyOf(lowest, Math.min(EXACT_MAX, lowest.length + 1));

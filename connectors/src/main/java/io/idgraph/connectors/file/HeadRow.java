@@ -1,17 +1,15 @@
 package io.idgraph.connectors.file;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
 
-/** One of a CSV file's first rows, split at the delimiter that gives it the most cells. */
+/** One of a CSV file's first rows, split at the delimiter that gives it the most cells. A Parquet file's names are on line 0. */
 record HeadRow(int line, char delimiter, List<String> cells) {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int LINES_MAX = 20;
@@ -21,13 +19,12 @@ record HeadRow(int line, char delimiter, List<String> cells) {
             + "|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\+?\\d{10,}");
 
     /** The first row, unless it and all others above a row with a known name are plainly titles. */
-    static HeadRow findHeader(String head, CsvOptions options) throws BadFileException {
+    static HeadRow findHeader(String head, TableOptions options) throws BadFileException {
         List<String> lines = head.lines().toList();
         List<HeadRow> above = new ArrayList<>();
         for (int i = 0; i < Math.min(lines.size(), LINES_MAX); i++) {
             HeadRow row = read(i + 1, String.join("\n", lines.subList(i, lines.size())), options);
-            long known =
-                    row.cells.stream().filter(options.columns()::recognises).count();
+            long known = row.cells.stream().filter(options::recognises).count();
             if (known > 0) {
                 return (above.isEmpty() || row.followsTitles(above, known) ? row : above.getFirst()).checked();
             }
@@ -45,20 +42,17 @@ record HeadRow(int line, char delimiter, List<String> cells) {
     List<List<String>> rowsBelow(String head) {
         String fromHere = head.lines().skip(line - 1L).collect(Collectors.joining("\n"));
         List<List<String>> rows = new ArrayList<>();
-        try (CSVParser parser = CSVParser.parse(fromHere, format())) {
-            parser.stream()
-                    .skip(1)
-                    .forEach(row ->
-                            rows.add(row.stream().map(SpreadsheetCells::text).toList()));
-        } catch (IOException | UncheckedIOException endsInAQuote) {
+        try {
+            var records = new CsvRecords(new StringReader(fromHere), delimiter, 0);
+            records.next();
+            for (List<String> row = records.next(); row != null; row = records.next()) {
+                rows.add(SpreadsheetCells.texts(row));
+            }
+        } catch (IOException endsInAQuote) {
             return rows;
         }
         // The head may end in the middle of a row.
         return head.length() < TextFile.HEAD_CHARS || rows.isEmpty() ? rows : rows.subList(0, rows.size() - 1);
-    }
-
-    CSVFormat format() {
-        return format(delimiter);
     }
 
     /** A word such as "email" turns up in data too, so one known name proves nothing below a row as full as this. */
@@ -85,7 +79,7 @@ record HeadRow(int line, char delimiter, List<String> cells) {
         return cells.stream().filter(cell -> !cell.isEmpty()).count();
     }
 
-    private static HeadRow read(int line, String fromThere, CsvOptions options) {
+    private static HeadRow read(int line, String fromThere, TableOptions options) {
         return (options.delimiter() == null ? DELIMITERS.stream() : Stream.of(options.delimiter()))
                 .map(delimiter -> new HeadRow(line, delimiter, firstRow(fromThere, delimiter)))
                 .max(Comparator.comparingInt(row -> row.cells.size()))
@@ -93,21 +87,11 @@ record HeadRow(int line, char delimiter, List<String> cells) {
     }
 
     private static List<String> firstRow(String text, char delimiter) {
-        try (CSVParser parser = CSVParser.parse(text, format(delimiter))) {
-            return parser.stream()
-                    .limit(1)
-                    .flatMap(row -> row.stream().map(SpreadsheetCells::text))
-                    .toList();
-        } catch (IOException | UncheckedIOException notThisDelimiter) {
+        try {
+            List<String> row = new CsvRecords(new StringReader(text), delimiter, 0).next();
+            return row == null ? List.of() : SpreadsheetCells.texts(row);
+        } catch (IOException notThisDelimiter) {
             return List.of();
         }
-    }
-
-    private static CSVFormat format(char delimiter) {
-        return CSVFormat.RFC4180
-                .builder()
-                .setDelimiter(delimiter)
-                .setIgnoreSurroundingSpaces(true)
-                .get();
     }
 }

@@ -2,6 +2,7 @@ package io.idgraph.connectors.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hardwood.InputFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,9 +25,7 @@ public final class ImportSource implements Closeable {
     /** A pipe is first copied to a temporary file, since nothing is sent before all of it has been checked. */
     public ImportSource(String name) throws IOException {
         this.name = name;
-        whole = !name.equals("-") && Files.isRegularFile(Path.of(name))
-                ? FileChannel.open(Path.of(name))
-                : copyOfPipe();
+        whole = isRegularFile() ? FileChannel.open(Path.of(name)) : copyOfPipe();
     }
 
     /** From the start. */
@@ -34,16 +33,41 @@ public final class ImportSource implements Closeable {
         return isPacked() ? unpacked() : raw();
     }
 
-    /** Throws for Parquet, and for damaged gzip. */
-    void check() throws IOException {
-        if (hasParquetMagicAt(0) && hasParquetMagicAt(whole.size() - PARQUET_MAGIC.remaining())) {
-            throw new IOException(("%1$s is a Parquet file. Convert it to CSV first, as with:"
-                            + " duckdb -c \"COPY (FROM read_parquet('%1$s')) TO 'rows.csv'\"")
-                    .formatted(name));
+    /** Also one that is cut short, which its reader then says. The first page's header follows the magic bytes. */
+    boolean isParquet() throws IOException {
+        ByteBuffer next = ByteBuffer.allocate(1);
+        whole.read(next, PARQUET_MAGIC.remaining());
+        return hasParquetMagicAt(0)
+                && (next.get(0) < ' ' || hasParquetMagicAt(whole.size() - PARQUET_MAGIC.remaining()));
+    }
+
+    InputFile asParquet() throws IOException {
+        if (isRegularFile()) {
+            return InputFile.of(Path.of(name));
         }
-        if (isPacked()) {
+        if (whole.size() > Integer.MAX_VALUE) {
+            throw new IOException("a Parquet file of over 2 GB cannot come through a pipe; give its path");
+        }
+        return InputFile.of(whole.map(FileChannel.MapMode.READ_ONLY, 0, whole.size()));
+    }
+
+    /** Throws for damaged gzip. A Parquet file may be named after its compression too. */
+    void check() throws IOException {
+        if (isPacked() && !isParquet()) {
             checkPacking();
         }
+    }
+
+    double fractionRead() {
+        try {
+            return (double) whole.position() / Math.max(1, whole.size());
+        } catch (IOException closed) {
+            return 1;
+        }
+    }
+
+    private boolean isRegularFile() {
+        return !name.equals("-") && Files.isRegularFile(Path.of(name));
     }
 
     private boolean hasParquetMagicAt(long position) throws IOException {

@@ -82,7 +82,7 @@ public final class Importer {
     }
 
     /** If reading or sending fails, the rows that were sent are still reported. */
-    public void run(PartRows rows) throws IOException {
+    public void run(Table rows) throws IOException {
         try {
             pass(rows, true);
             if (lanes.values().stream().anyMatch(lane -> lane.putOffFrom != Long.MAX_VALUE)) {
@@ -93,7 +93,7 @@ public final class Importer {
         }
     }
 
-    private void pass(PartRows rows, boolean isFirst) throws IOException {
+    private void pass(Table rows, boolean isFirst) throws IOException {
         rows.rewind();
         long number = 0;
         for (Row row = rows.next(); row != null; row = rows.next()) {

@@ -52,19 +52,70 @@ final class JsonEvents {
     private static final int DEPTH_MAX = 4;
     private static final int PLACES_MAX = 10_000;
     private static final Pattern MAY_BE_READ = Pattern.compile("(?i).*(id|email|phone|identifiers/)");
+    private static final Pattern DECIDES_READING =
+            Pattern.compile("/op|/position|/confirmed|/context/library/name|.*/type|.*/collection");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(u\\p{XDigit}{4}|[\"\\\\/bfnrt])|.)", Pattern.DOTALL);
+    private static final Set<String> CLUSTERS_OWN = Set.of("policy", "part", "expire", "conceal", "detach");
     private static final Set<String> REACH_BOTH_SPELLINGS = Set.of("unlink", "block", "unblock", "erase", "unsuppress");
 
-    /** A string, a number or a confirmation, by its path without places in arrays, and where it and its object stand. */
-    private record Value(String place, String text, int start, int end, int object) {}
+    /** A string, a number or a confirmation, and where it and its object stand. */
+    private record Value(Place place, String text, int start, int end, int object) {}
+
+    /** A path without places in arrays, and what is made of the values there. Lines repeat their places. */
+    private final class Place {
+        final String path;
+        final String lower;
+        final @Nullable String repairedType;
+        final @Nullable String segmentType;
+        final boolean isInTraits;
+        final boolean isProperty;
+        final boolean mayBeRead;
+
+        /** The name of the field if it may name a brand, or else empty. */
+        final String brandField;
+
+        final boolean namesTenant;
+        final boolean holdsIdentifiers;
+        final boolean matters;
+        private final Map<String, Place> inner = new HashMap<>();
+
+        Place(String path) {
+            this.path = path;
+            lower = path.toLowerCase(Locale.ROOT);
+            String folded = lower.replace("_", "").replace("$", "");
+            repairedType = REPAIRED_TYPES.get(folded);
+            segmentType = READ_TYPES.get(folded.replace("-", "").replace(" ", ""));
+            isInTraits = folded.contains("/traits/");
+            isProperty = folded.startsWith("/properties/");
+            mayBeRead = MAY_BE_READ.matcher(path).matches();
+            brandField = brandFieldAt(path);
+            namesTenant = namesTenant(brandField);
+            holdsIdentifiers = format == EventFormat.SEGMENT ? segmentType != null : path.equals(NATIVE_PLACE);
+            matters = mayBeRead
+                    || holdsIdentifiers
+                    || !brandField.isEmpty()
+                    || path.equals(tenantPlace)
+                    || DECIDES_READING.matcher(lower).matches();
+            places++;
+        }
+
+        Place at(String name) {
+            Place place = inner.get(name);
+            if (place == null) {
+                place = new Place(path + '/' + name.replace("/", "~1"));
+                inner.put(name, place);
+            }
+            return place;
+        }
+    }
 
     private final EventFormat format;
     private final Routing routing;
     private final @Nullable String tenantPlace;
     private final Set<String> ignored;
 
-    /** The name of the field at each place that may name a brand, or else empty. Lines repeat their places. */
-    private final Map<String, String> brandFields = new HashMap<>();
+    private Place root;
+    private int places;
 
     JsonEvents(EventFormat format, Routing routing, Set<String> ignored) {
         this.format = format;
@@ -72,69 +123,75 @@ final class JsonEvents {
         String field = routing.place();
         this.tenantPlace = field == null ? null : '/' + field.replace('.', '/');
         this.ignored = ignored;
+        root = new Place("");
     }
 
+    /** Null for an entry of a tenant's log that only a cluster can write. */
+    @Nullable
     Row toRow(long line, String text) {
         List<Value> values = valuesOf(text);
-        if (tenantPlace != null && values.isEmpty()) {
+        if (format == EventFormat.NATIVE
+                && CLUSTERS_OWN.contains(textAt("/op", values))
+                && !textAt("/position", values).isEmpty()) {
+            return null;
+        }
+        if (tenantPlace != null && values.isEmpty() && !EventJson.isOneObject(text.getBytes(UTF_8))) {
             return new Row.Unusable(line, "the line is not a JSON object that names a tenant");
         }
-        List<String> tenants = values.stream()
-                .filter(value -> value.place().equals(tenantPlace))
-                .map(Value::text)
-                .toList();
+        List<String> tenants = new ArrayList<>(0);
+        for (Value value : values) {
+            if (value.place().path.equals(tenantPlace)) {
+                tenants.add(value.text());
+            }
+        }
         return routing.route(line, tenants, (route, brands) -> toRow(line, text, values, route, brands));
     }
 
     private Row toRow(long line, String text, List<Value> values, Routing.Route route, Map<String, String> brands) {
         String tenant = route.tenant();
         Repairs repairs = route.repairs();
-        if (values.stream()
-                .anyMatch(value -> TextFile.isGarbled(value.text())
-                        && MAY_BE_READ.matcher(value.place()).matches())) {
-            return new Row.Unusable(line, "an identifier was garbled before this file was written");
-        }
+        boolean keepsBoth = false;
         for (Value value : values) {
-            String field = value.text().isEmpty() ? "" : brandFieldAt(value.place());
-            if (field.isEmpty()) {
-                continue;
+            if (value.place().mayBeRead && TextFile.isGarbled(value.text())) {
+                return new Row.Unusable(line, "an identifier was garbled before this file was written");
             }
-            if (namesTenant(field) && !value.text().equalsIgnoreCase(tenant)) {
-                return Row.Unusable.ofOtherTenant(line, field, value.text(), tenant);
+            String field = value.text().isEmpty() ? "" : value.place().brandField;
+            if (!field.isEmpty()) {
+                if (value.place().namesTenant && !value.text().equalsIgnoreCase(tenant)) {
+                    return Row.Unusable.ofOtherTenant(line, field, value.text(), tenant);
+                }
+                brands.put(field, value.text());
             }
-            brands.put(field, value.text());
+            // The damaged spelling may be stored too, and a retraction must reach both.
+            keepsBoth |= format != EventFormat.SEGMENT
+                    && value.place().path.equals("/op")
+                    && REACH_BOTH_SPELLINGS.contains(value.text());
         }
-        // The damaged spelling may be stored too, and a retraction must reach both.
-        boolean keepsBoth = format != EventFormat.SEGMENT
-                && values.stream()
-                        .anyMatch(value -> value.place().equals("/op") && REACH_BOTH_SPELLINGS.contains(value.text()));
-        StringBuilder repaired = new StringBuilder(text);
+        String repaired = text;
         List<String> identifiers = new ArrayList<>();
-        for (Value value : values.reversed()) {
-            if (format == EventFormat.SEGMENT
-                    ? segmentTypeOf(value) == null
-                    : !value.place().equals(NATIVE_PLACE)) {
+        for (int i = values.size() - 1; i >= 0; i--) {
+            Value value = values.get(i);
+            if (!value.place().holdsIdentifiers) {
                 continue;
             }
             String repair = repairOf(value, repairs);
             String prefix = prefixOf(value, values);
             if (prefix != null) {
-                identifiers.add(prefix + Objects.requireNonNullElse(repair, value.text()));
+                identifiers.add(prefix.concat(Objects.requireNonNullElse(repair, value.text())));
             }
             // Written anew, a value that a node refuses for its escape would pass as another.
             if (repair != null && !hasBrokenEscape(text.substring(value.start(), value.end()))) {
                 String quoted = TextNode.valueOf(repair).toString();
-                if (keepsBoth && repairs.isValid(value.text())) {
-                    repaired.insert(value.end(), "," + quoted);
-                } else {
-                    repaired.replace(value.start(), value.end(), quoted);
-                }
+                String before = keepsBoth && repairs.isValid(value.text())
+                        ? repaired.substring(0, value.end()) + ","
+                        : repaired.substring(0, value.start());
+                repaired = before + quoted + repaired.substring(value.end());
             }
         }
         boolean isConfirmed = format == EventFormat.SEGMENT
                 ? textAt("/type", values).equalsIgnoreCase("identify")
                 : textAt("/confirmed", values).equals("true");
-        return new Row.Json(line, route.named(), repaired.toString().getBytes(UTF_8), identifiers, isConfirmed, brands);
+        return new Row.Json(line, route.named(), repaired.getBytes(UTF_8), identifiers, isConfirmed, brands);
     }
 
     /** Whether {@code --ignore} can mean this field, as in {@code context.brand}. */
@@ -143,18 +200,14 @@ final class JsonEvents {
     }
 
     private String brandFieldAt(String place) {
-        if (brandFields.size() > PLACES_MAX) {
-            brandFields.clear();
-        }
-        return brandFields.computeIfAbsent(place, _ -> {
-            String field = place.replaceFirst("^/", "").replace('/', '.');
-            // A node judges the event's own "tenant", and no option passes it.
-            boolean isLeft = field.equalsIgnoreCase("tenant")
-                    || place.equals(tenantPlace)
-                    || field.contains("..")
-                    || ignored.stream().anyMatch(field::equalsIgnoreCase);
-            return !isLeft && mayNameBrand(field) ? field : "";
-        });
+
+        String field = place.replaceFirst("^/", "").replace('/', '.');
+        // A node judges the event's own "tenant", and no option passes it.
+        boolean isLeft = field.equalsIgnoreCase("tenant")
+                || place.equals(tenantPlace)
+                || field.contains("..")
+                || ignored.stream().anyMatch(field::equalsIgnoreCase);
+        return !isLeft && mayNameBrand(field) ? field : "";
     }
 
     /** Among traits and properties it is as often a tenant of the sender's own product. */
@@ -170,37 +223,30 @@ final class JsonEvents {
         return types;
     }
 
-    private static @Nullable String segmentTypeOf(Value value) {
-        return READ_TYPES.get(foldedPlaceOf(value).replace("-", "").replace(" ", ""));
-    }
-
-    private static String foldedPlaceOf(Value value) {
-        return value.place().toLowerCase(Locale.ROOT).replace("_", "").replace("$", "");
-    }
-
     /** What makes an identifier of the value's text, or null if the event does not link it. */
     private @Nullable String prefixOf(Value value, List<Value> values) {
         if (format != EventFormat.SEGMENT) {
-            return Set.of("", "link").contains(textAt("/op", values)) ? "" : null;
+            String op = textAt("/op", values);
+            return op.isEmpty() || op.equals("link") ? "" : null;
         }
-        if (value.place().startsWith("/traits/") && textAt("/type", values).equalsIgnoreCase("group")) {
+        if (value.place().path.startsWith("/traits/") && textAt("/type", values).equalsIgnoreCase("group")) {
             return null;
         }
-        if (foldedPlaceOf(value).contains("/traits/") && mayDescribeAGroup(values)) {
+        if (value.place().isInTraits && mayDescribeAGroup(values)) {
             return null;
         }
-        String type = segmentTypeOf(value);
-        if (isProperty(value)
+        String type = value.place().segmentType;
+        if (value.place().isProperty
                 && values.stream()
-                        .anyMatch(other -> !isProperty(other)
+                        .anyMatch(other -> !other.place().isProperty
                                 && other.text().contains("@")
-                                && "email".equals(segmentTypeOf(other)))) {
+                                && "email".equals(other.place().segmentType))) {
             return null; // Beside the sender's own address it is a friend's.
         }
         if (!EXTERNAL.equals(type)) {
             return type + ':';
         }
-        String entry = value.place().substring(0, value.place().lastIndexOf('/') + 1);
+        String entry = value.place().lower.substring(0, value.place().lower.lastIndexOf('/') + 1);
         List<Value> beside = values.stream()
                 .filter(other -> other.object() == value.object())
                 .toList();
@@ -215,25 +261,23 @@ final class JsonEvents {
         String call = textAt("/type", values);
         return !call.equalsIgnoreCase("identify")
                 && !call.equalsIgnoreCase("group")
-                && (!(textAt("/groupId", values) + textAt("/group_id", values)).isEmpty()
+                && (!(textAt("/groupid", values) + textAt("/group_id", values)).isEmpty()
                         || textAt("/context/library/name", values).equals("@jitsu/js"));
     }
 
-    private static boolean isProperty(Value value) {
-        return foldedPlaceOf(value).startsWith("/properties/");
-    }
-
+    /** The place is in lower case. */
     private static String textAt(String place, List<Value> values) {
-        return values.stream()
-                .filter(value -> value.place().equalsIgnoreCase(place))
-                .map(Value::text)
-                .findFirst()
-                .orElse("");
+        for (Value value : values) {
+            if (value.place().lower.equals(place)) {
+                return value.text();
+            }
+        }
+        return "";
     }
 
     private @Nullable String repairOf(Value value, Repairs repairs) {
         if (format == EventFormat.SEGMENT) {
-            String type = REPAIRED_TYPES.get(foldedPlaceOf(value));
+            String type = value.place().repairedType;
             return type == null ? null : repairOf(type, value.text(), repairs);
         }
         int colon = value.text().indexOf(':');
@@ -256,30 +300,55 @@ final class JsonEvents {
         return isRepaired && UTF_8.newEncoder().canEncode(value) ? repaired.getFirst() : null;
     }
 
-    /** Empty if the line is not JSON, which its writer then says. */
-    private static List<Value> valuesOf(String line) {
+    /** Those that matter. Empty if the line is not JSON, which its writer then says. */
+    private List<Value> valuesOf(String line) {
+        if (places > PLACES_MAX) {
+            places = 0;
+            root = new Place("");
+        }
         List<Value> values = new ArrayList<>();
         try (JsonParser json = EventJson.PARSERS.createParser(withoutBrokenEscapes(line))) {
-            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-                if (token.isStructStart() && json.getParsingContext().getNestingDepth() > DEPTH_MAX) {
-                    json.skipChildren();
-                } else if (token == JsonToken.VALUE_STRING
-                        || token.isNumeric()
-                        || (token == JsonToken.VALUE_TRUE && "confirmed".equals(json.currentName()))) {
-                    int start = (int) json.currentTokenLocation().getCharOffset();
-                    String text = json.getText();
-                    int end = token != JsonToken.VALUE_STRING
-                            ? start + text.length()
-                            : (int) json.currentLocation().getCharOffset();
-                    JsonStreamContext context = json.getParsingContext();
-                    int object = context.inRoot() ? 0 : context.getParent().getCurrentIndex();
-                    values.add(new Value(placeOf(context), text, start, end, object));
-                }
+            while (json.nextToken() != null) {
+                read(json, root, values);
             }
             return values;
         } catch (IOException notJson) {
             return List.of();
         }
+    }
+
+    /** Reads the value whose first token is the current one. */
+    private void read(JsonParser json, Place place, List<Value> values) throws IOException {
+        JsonToken token = json.currentToken();
+        if (token.isStructStart() && json.getParsingContext().getNestingDepth() > DEPTH_MAX) {
+            json.skipChildren();
+        } else if (token.isStructStart()) {
+            for (JsonToken next = json.nextToken(); !next.isStructEnd(); next = json.nextToken()) {
+                if (next != JsonToken.FIELD_NAME) {
+                    read(json, place.at(token == JsonToken.START_ARRAY ? "" : json.currentName()), values);
+                }
+            }
+        } else if (place.matters
+                && (token == JsonToken.VALUE_STRING
+                        || token.isNumeric()
+                        || (token == JsonToken.VALUE_TRUE && "confirmed".equals(json.currentName())))) {
+            values.add(valueAt(json, place));
+        }
+    }
+
+    private static Value valueAt(JsonParser json, Place place) throws IOException {
+        int start = (int) json.currentTokenLocation().getCharOffset();
+        String text = json.getText();
+        int end = json.currentToken() == JsonToken.VALUE_STRING
+                ? (int) json.currentLocation().getCharOffset()
+                : start + text.length();
+        JsonStreamContext context = json.getParsingContext();
+        return new Value(
+                place,
+                text,
+                start,
+                end,
+                context.inRoot() ? 0 : context.getParent().getCurrentIndex());
     }
 
     private static boolean hasBrokenEscape(String json) {
@@ -296,13 +365,5 @@ final class JsonEvents {
                     .forEach(escape -> chars[escape.start()] = '?');
         }
         return chars;
-    }
-
-    private static String placeOf(JsonStreamContext context) {
-        if (context.inRoot()) {
-            return "";
-        }
-        String name = context.inArray() ? "" : context.getCurrentName().replace("/", "~1");
-        return placeOf(context.getParent()) + '/' + name;
     }
 }

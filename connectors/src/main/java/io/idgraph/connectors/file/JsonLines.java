@@ -9,19 +9,22 @@ import org.jspecify.annotations.Nullable;
 public final class JsonLines implements Rows {
     private final TextFile file;
     private final JsonEvents events;
+    private final Runnable ifEntryIsSkipped;
     private long line;
 
     JsonLines(TextFile file, EventFormat format, Target target) throws IOException {
-        this(file, format, Routing.allTo(target), Set.of());
+        this(file, format, Routing.allTo(target), Set.of(), () -> {});
     }
 
     /** @param ignored fields that seem to name a tenant or a brand, but do not */
-    public JsonLines(TextFile file, EventFormat format, Routing routing, Set<String> ignored) throws IOException {
+    JsonLines(TextFile file, EventFormat format, Routing routing, Set<String> ignored, Runnable ifEntryIsSkipped)
+            throws IOException {
         if (!ignored.stream().allMatch(JsonEvents::mayNameBrand)) {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
         this.events = new JsonEvents(format, routing, ignored);
         this.file = file;
+        this.ifEntryIsSkipped = ifEntryIsSkipped;
         if (file.head().stripLeading().startsWith("[")) {
             throw new BadFileException(1, "this is a JSON array; write one event on each line, as jq -c '.[]' does");
         }
@@ -29,16 +32,22 @@ public final class JsonLines implements Rows {
 
     @Override
     public @Nullable Row next() throws IOException {
-        String text;
-        do {
+        while (true) {
             file.rowStarts(++line);
-            text = file.reader().readLine();
+            String text = file.reader().readLine();
             if (text == null) {
                 return null;
             }
-        } while (text.isBlank() || TextFile.isComment(text));
-        return TextFile.isUndecodable(text)
-                ? new Row.Unusable(line, TextFile.WRONG_ENCODING)
-                : events.toRow(line, text);
+            if (text.isBlank() || TextFile.isComment(text)) {
+                continue;
+            }
+            Row row = TextFile.isUndecodable(text)
+                    ? new Row.Unusable(line, TextFile.WRONG_ENCODING)
+                    : events.toRow(line, text);
+            if (row != null) {
+                return row;
+            }
+            ifEntryIsSkipped.run();
+        }
     }
 }

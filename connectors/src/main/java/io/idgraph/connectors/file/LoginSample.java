@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Some of a file's logins and other IDs with their emails, to tell whether it numbers people as the tenant does. If
@@ -35,7 +36,7 @@ public final class LoginSample implements FileCheck {
     }
 
     private static final class Holder {
-        /** As hashes, since either side may have only those. */
+
         final NavigableSet<String> emails = new TreeSet<>();
 
         long line;
@@ -53,17 +54,17 @@ public final class LoginSample implements FileCheck {
 
     @Override
     public void look(Row row, Person person) {
-        if (person.all("email").isEmpty()) {
+        if (person.emails().isEmpty()) {
             return;
         }
         for (LinkedId id : person.ids()) {
-            Holder holder = id.isIssued()
+            Holder holder = id.isIssued() && !id.type().equals(IdentifierTable.GROUP)
                     ? byType.computeIfAbsent(id.type(), _ -> new Sample<>(IDS_MAX, Holder::new))
-                            .of(id.text())
+                            .of(id.text(), id.hash())
                     : null;
             if (holder != null) {
                 holder.line = row.line();
-                holder.emails.addAll(emailsOf(person));
+                person.emails().forEach(email -> holder.emails.add(email.text()));
                 while (holder.emails.size() > EMAILS_PER_ID_MAX) {
                     holder.emails.removeLast();
                 }
@@ -84,9 +85,12 @@ public final class LoginSample implements FileCheck {
         int same = 0;
         for (Map.Entry<String, Holder> id : knownToTenant(sample)) {
             List<String> emails = tenant.resolveAll(List.of(id.getKey()), true).getFirst().stream()
-                    .flatMap(profile -> emailsOf(Person.among(profile.identifiers(), normaliser)).stream())
+                    .flatMap(profile ->
+                            hashesOf(Person.among(profile.identifiers(), normaliser).emails().stream()
+                                            .map(LinkedId::text))
+                                    .stream())
                     .toList();
-            if (!Collections.disjoint(emails, id.getValue().emails)) {
+            if (!Collections.disjoint(emails, hashesOf(id.getValue().emails.stream()))) {
                 same++;
             } else if (!emails.isEmpty()) {
                 strangers.add(id);
@@ -108,17 +112,17 @@ public final class LoginSample implements FileCheck {
                         fields.areColumns() ? ", as in --column '" + fields.nameOf(type) + "=" + ownType + "'" : ""));
     }
 
-    private List<String> emailsOf(Person person) {
-        return person.all("email").stream()
-                .map(email -> HashedEmails.hashOfAny(
-                                normaliser.parse(email.text()).packed(), 0)
-                        .toString())
+    /** Either side may have only those. */
+    private List<String> hashesOf(Stream<String> emails) {
+        return emails.map(
+                        email -> HashedEmails.hashOfAny(normaliser.parse(email).packed(), 0)
+                                .toString())
                 .toList();
     }
 
     private List<Map.Entry<String, Holder>> knownToTenant(Sample<Holder> sample) {
         List<Map.Entry<String, Holder>> known = new ArrayList<>();
-        for (var some : sample.kept().entrySet().stream()
+        for (var some : sample.entries()
                 .sorted(Comparator.comparingLong(id -> Distinct.hash(id.getKey())))
                 .gather(Gatherers.windowFixed(LOOKUPS_PER_CALL))
                 .toList()) {

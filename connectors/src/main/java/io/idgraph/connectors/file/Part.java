@@ -44,6 +44,12 @@ public record Part(String path, String name, Map<String, String> partition) {
     }
 
     private static List<Path> filesIn(Path folder) throws IOException {
+        for (String log : List.of("_delta_log", ".hoodie")) {
+            if (Files.isDirectory(folder.resolve(log))) {
+                throw new IOException(
+                        folder + " is a Delta Lake or Hudi table, whose files also have deleted rows; export it first");
+            }
+        }
         List<Path> files = new ArrayList<>();
         try (var entries = Files.newDirectoryStream(folder, entry -> !isNamed(entry, NOT_DATA))) {
             for (Path entry : entries) {

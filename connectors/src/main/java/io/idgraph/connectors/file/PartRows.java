@@ -2,31 +2,32 @@ package io.idgraph.connectors.file;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of all parts as one table, which can be read several times. One part is open at a time. */
-public final class PartRows implements Rows, Closeable {
-    /** Reads a part as CSV or as JSON Lines. */
+public final class PartRows implements Table, Closeable {
+
     public interface Format {
-        Rows rowsOf(TextFile text, Part part) throws IOException;
+        /** Null for a folder's empty part. */
+        @Nullable
+        Rows rowsOf(ImportSource source, Part part) throws IOException;
     }
 
-    private final Charset encoding;
     private final Format format;
     private final List<Part> parts = new ArrayList<>();
-    private @Nullable CsvHeader header;
+    private @Nullable Header header;
     private @Nullable ImportSource source;
     private Part current = new Part("", "", Map.of());
     private Rows rows = () -> null;
     private int nextPart;
+    private boolean isRewound;
 
-    public PartRows(Charset encoding, Format format) {
-        this.encoding = encoding;
+    public PartRows(Format format) {
         this.format = format;
     }
 
@@ -35,9 +36,10 @@ public final class PartRows implements Rows, Closeable {
         for (Part part : Part.allOf(path)) {
             try {
                 sourceOf(part).check();
-                TextFile text = textOf(part);
-                if (part.name().isEmpty() || !text.isBlank()) {
-                    include(part, format.rowsOf(text, part) instanceof CsvRows csv ? csv.header() : null);
+                Rows opened = format.rowsOf(sourceOf(part), part);
+                if (opened != null) {
+                    opened.close();
+                    include(part, opened instanceof HeadedRows table ? table.header() : null);
                 }
             } catch (BadFileException e) {
                 throw e.in(part.name());
@@ -48,7 +50,7 @@ public final class PartRows implements Rows, Closeable {
         }
     }
 
-    private void include(Part part, @Nullable CsvHeader itsHeader) throws IOException {
+    private void include(Part part, @Nullable Header itsHeader) throws IOException {
         if (parts.isEmpty()) {
             header = itsHeader;
         } else if (!namesIn(header).equals(namesIn(itsHeader))) {
@@ -60,27 +62,37 @@ public final class PartRows implements Rows, Closeable {
     }
 
     /** The first part's, or null for JSON Lines. */
-    public @Nullable CsvHeader header() {
+    public @Nullable Header header() {
         return header;
     }
 
-    /** The {@link Part#name} of the row that was read last. */
+    @Override
     public String partName() {
         return current.name();
     }
 
+    @Override
     public void rewind() {
         nextPart = 0;
-        rows = () -> null;
+        isRewound = true;
+    }
+
+    @Override
+    public double fractionRead() {
+        double ofPart =
+                Double.isNaN(rows.fractionRead()) && source != null ? source.fractionRead() : rows.fractionRead();
+        return nextPart == 0 ? 0 : (nextPart - 1 + ofPart) / parts.size();
     }
 
     @Override
     public @Nullable Row next() throws IOException {
         try {
-            Row row = rows.next();
+            Row row = isRewound ? null : rows.next();
+            isRewound = false;
             while (row == null && nextPart < parts.size()) {
                 Part part = parts.get(nextPart++);
-                rows = format.rowsOf(textOf(part), part);
+                closeRows();
+                rows = Objects.requireNonNullElse(format.rowsOf(sourceOf(part), part), rows);
                 row = rows.next();
             }
             return row;
@@ -91,13 +103,15 @@ public final class PartRows implements Rows, Closeable {
 
     @Override
     public void close() throws IOException {
+        closeRows();
         if (source != null) {
             source.close();
         }
     }
 
-    private TextFile textOf(Part part) throws IOException {
-        return new TextFile(sourceOf(part).open(), encoding);
+    private void closeRows() throws IOException {
+        rows.close();
+        rows = () -> null;
     }
 
     /** A lone part stays open, since a pipe cannot be opened again. */
@@ -110,7 +124,7 @@ public final class PartRows implements Rows, Closeable {
         return source;
     }
 
-    private static List<String> namesIn(@Nullable CsvHeader header) {
+    private static List<String> namesIn(@Nullable Header header) {
         return header == null
                 ? List.of()
                 : header.row().cells().stream()

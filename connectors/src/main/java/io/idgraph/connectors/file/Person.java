@@ -2,12 +2,10 @@ package io.idgraph.connectors.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.PackedIdentifier;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The identifiers of a row that a link would use, in a spelling that can be compared, and in a fixed order. */
@@ -15,42 +13,82 @@ public final class Person {
     /** The digits that every spelling of one number ends in. */
     private static final int PHONE_DIGITS = 7;
 
-    private static final Pattern NOT_A_DIGIT = Pattern.compile("[^0-9]");
+    private static final IdType PHONE = IdType.of("phone");
 
     /** @param text as {@code type:value} */
-    record LinkedId(String type, String text) {
-        String value() {
-            return text.substring(type.length() + 1);
+    record LinkedId(IdType of, String text, long hash) {
+        LinkedId(IdType of, String text) {
+            this(of, text, Distinct.hash(text));
         }
 
-        /** A hash is of the sort of what it hashes. */
+        String type() {
+            return of.name();
+        }
+
+        String value() {
+            return text.substring(type().length() + 1);
+        }
+
         String sort() {
-            return switch (type) {
-                case "email_sha256" -> "email";
-                case "phone_sha256" -> "phone";
-                default -> type;
-            };
+            return of.sort();
         }
 
         boolean isIssued() {
-            return KnownColumns.isIssued(type);
+            return of.isIssued();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof LinkedId that && hash == that.hash && text.equals(that.text);
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(hash);
         }
     }
 
-    private final List<LinkedId> ids = new ArrayList<>();
+    private final List<LinkedId> ids = new ArrayList<>(4);
+    private final List<LinkedId> logins = new ArrayList<>(1);
+    private final List<LinkedId> emails = new ArrayList<>(1);
+    private final List<LinkedId> phones = new ArrayList<>(1);
 
     private Person() {}
 
     static Person among(List<String> identifiers, Normaliser normaliser) {
         var person = new Person();
-        for (String text : identifiers) {
-            LinkedId id = linkable(text, normaliser);
-            if (id != null && !person.ids.contains(id)) {
-                person.ids.add(id);
+        for (int i = 0; i < identifiers.size(); i++) {
+            LinkedId id = linkable(identifiers.get(i), normaliser);
+            if (id != null) {
+                insert(id, person.ids);
+                switch (id.sort()) {
+                    case "login" -> insert(id, person.logins);
+                    case "email" -> insert(id, person.emails);
+                    case "phone" -> insert(id, person.phones);
+                    default -> {}
+                }
             }
         }
-        person.ids.sort(Comparator.comparing(LinkedId::text));
         return person;
+    }
+
+    /** The same for any order. */
+    static long hashOf(List<LinkedId> ids) {
+        long sum = 0;
+        for (int i = 0; i < ids.size(); i++) {
+            sum += ids.get(i).hash;
+        }
+        return Distinct.mix(sum);
+    }
+
+    private static void insert(LinkedId id, List<LinkedId> sorted) {
+        int place = 0;
+        while (place < sorted.size() && sorted.get(place).text.compareTo(id.text) < 0) {
+            place++;
+        }
+        if (place == sorted.size() || !sorted.get(place).equals(id)) {
+            sorted.add(place, id);
+        }
     }
 
     static String typeOf(String identifier) {
@@ -61,44 +99,56 @@ public final class Person {
         return ids;
     }
 
-    List<LinkedId> all(String sort) {
-        List<LinkedId> found = new ArrayList<>(ids);
-        found.removeIf(id -> !id.sort().equals(sort));
-        return found;
+    List<LinkedId> logins() {
+        return logins;
+    }
+
+    List<LinkedId> emails() {
+        return emails;
     }
 
     /** What best tells whose row this is, apart from the ID: its emails, or else its phones, or else its other IDs. */
     List<LinkedId> besides(LinkedId id) {
-        for (String sort : List.of("email", "phone")) {
-            List<LinkedId> contacts = all(sort);
-            if (!contacts.isEmpty() && !sort.equals(id.sort())) {
-                return contacts;
+        if (!emails.isEmpty() && !id.sort().equals("email")) {
+            return emails;
+        }
+        if (!phones.isEmpty() && !id.sort().equals("phone")) {
+            return phones;
+        }
+        List<LinkedId> others = new ArrayList<>(0);
+        for (LinkedId other : ids) {
+            if (other.isIssued() && !other.type().equals(id.type()) && !other.of.namesOccasions()) {
+                others.add(other);
             }
         }
-        return ids.stream()
-                .filter(other -> other.isIssued()
-                        && !other.type().equals(id.type())
-                        && !KnownColumns.namesOccasions(other.type()))
-                .toList();
+        return others;
+    }
+
+    private static @Nullable LinkedId lastDigitsOf(String phone) {
+        char[] digits = new char[PHONE_DIGITS];
+        int left = PHONE_DIGITS;
+        for (int i = phone.length() - 1; i >= 0 && left > 0; i--) {
+            if (SpreadsheetCells.isDigit(phone, i)) {
+                digits[--left] = phone.charAt(i);
+            }
+        }
+        return left > 0 ? null : new LinkedId(PHONE, "phone:".concat(new String(digits)));
     }
 
     private static @Nullable LinkedId linkable(String text, Normaliser normaliser) {
         // Only the tenant knows the region that a whole number needs.
         if (text.startsWith("phone:")) {
-            String digits = NOT_A_DIGIT.matcher(text).replaceAll("");
-            return digits.length() < PHONE_DIGITS
-                    ? null
-                    : new LinkedId("phone", "phone:" + digits.substring(digits.length() - PHONE_DIGITS));
+            return lastDigitsOf(text);
         }
         byte[] bytes = text.getBytes(UTF_8);
         if (normaliser.normalise(bytes, 0, bytes.length) != null || normaliser.linkFlaw() != null) {
             return null;
         }
-        Identifier identifier = Identifier.at(normaliser.packed(), 0);
+        IdType type = IdType.of(PackedIdentifier.type(normaliser.packed(), 0));
         // A listed model still shows that its column has unlisted ones.
-        if (normaliser.strictLinkFlaw() != null && !KnownColumns.isDevice(identifier.type())) {
+        if (normaliser.strictLinkFlaw() != null && !type.isDevice()) {
             return null;
         }
-        return new LinkedId(identifier.type(), identifier.toString());
+        return new LinkedId(type, PackedIdentifier.text(normaliser.packed(), 0));
     }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds IDs whose rows have other contacts and wholly other names, whatever column tells their systems apart. */
 final class PersonalNames implements FileCheck {
@@ -39,8 +40,17 @@ final class PersonalNames implements FileCheck {
         }
     }
 
+    /** An even sample, and one of the lowest numbers, where a small system meets a large one. */
+    private record Samples(Sample<List<Named>> even, Sample<List<Named>> lowest) {
+        Samples() {
+            this(
+                    new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1)),
+                    new Sample<>(LOWEST_MAX, () -> new ArrayList<>(1)));
+        }
+    }
+
     private final Fields fields;
-    private final Map<String, List<Sample<List<Named>>>> byType = new TreeMap<>();
+    private final Map<String, Samples> byType = new TreeMap<>();
 
     PersonalNames(Fields fields) {
         this.fields = fields;
@@ -52,28 +62,21 @@ final class PersonalNames implements FileCheck {
             return;
         }
         // The rules keep logins apart, whatever card they share.
-        List<LinkedId> logins = person.all("login");
-        for (LinkedId id : logins.isEmpty() ? person.ids() : logins) {
-            if (id.isIssued()) {
-                note(id, new Named(link.fullName(), person.besides(id)));
+        for (LinkedId id : person.logins().isEmpty() ? person.ids() : person.logins()) {
+            List<LinkedId> contacts = id.isIssued() ? person.besides(id) : List.of();
+            if (!contacts.isEmpty()) {
+                Samples samples = byType.computeIfAbsent(id.type(), _ -> new Samples());
+                var named = new Named(link.fullName(), contacts);
+                note(samples.even.of(id.text(), id.hash()), named);
+                note(samples.lowest.of(id.text(), Sample.byNumber(id)), named);
             }
         }
     }
 
-    private void note(LinkedId id, Named row) {
-        for (Sample<List<Named>> sample : byType.computeIfAbsent(id.type(), _ -> newSamples())) {
-            List<Named> seen = row.contacts().isEmpty() ? null : sample.of(id.text());
-            if (seen != null && seen.size() < ROWS_PER_ID_MAX && !seen.contains(row)) {
-                seen.add(row);
-            }
+    private static void note(@Nullable List<Named> seen, Named row) {
+        if (seen != null && seen.size() < ROWS_PER_ID_MAX && !seen.contains(row)) {
+            seen.add(row);
         }
-    }
-
-    /** An even one, and one of the lowest numbers, where a small system meets a large one. */
-    private static List<Sample<List<Named>>> newSamples() {
-        return List.of(
-                new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1)),
-                new Sample<>(LOWEST_MAX, Brands::numberIn, () -> new ArrayList<>(1)));
     }
 
     @Override
@@ -86,13 +89,16 @@ final class PersonalNames implements FileCheck {
 
     @Override
     public boolean isPartial() {
-        return byType.values().stream().anyMatch(samples -> samples.getFirst().isPartial());
+        return byType.values().stream().anyMatch(samples -> samples.even.isPartial());
     }
 
-    private Optional<String> objection(String type, List<Sample<List<Named>>> samples) {
+    private Optional<String> objection(String type, Samples samples) {
         var clashes = new TreeMap<String, List<Named>>();
-        samples.forEach(sample -> clashes.putAll(sample.kept()));
-        clashes.values().removeIf(rows -> rows.size() < 2);
+        for (var sample : List.of(samples.even, samples.lowest)) {
+            sample.entries()
+                    .filter(id -> id.getValue().size() > 1)
+                    .forEach(id -> clashes.put(id.getKey(), id.getValue()));
+        }
         int compared = clashes.size();
         clashes.values().removeIf(PersonalNames::anyTwoMayBeOne);
         if (clashes.size() < CLASHES_MIN || 2 * clashes.size() <= compared) {

@@ -44,6 +44,7 @@ final class Repairs {
 
     private static final Pattern MAY_LACK_ZERO = Pattern.compile("[1-9][\\d .-]{6,20}");
 
+    private static final int HEX_DIGITS_OF_SHA256 = 64;
     private static final int LONGEST = 2048;
 
     private final Supplier<Normalisation> spelling;
@@ -68,7 +69,9 @@ final class Repairs {
 
     /** A spreadsheet drops the 0 of a phone that it takes for a number. Only one that a node would leave out gains it. */
     private String withLeadingZero(String phone) {
-        String region = MAY_LACK_ZERO.matcher(phone).matches() ? spelling.get().phoneRegion() : null;
+        String region = !phone.startsWith("+") && MAY_LACK_ZERO.matcher(phone).matches()
+                ? spelling.get().phoneRegion()
+                : null;
         if (region == null || !isValid("phone:" + phone) || normaliser().linkFlaw() != Flaw.INCOMPLETE_PHONE) {
             return phone;
         }
@@ -85,6 +88,9 @@ final class Repairs {
     private static List<String> unwrapped(String type, String value) {
         if (value.length() > LONGEST || isPlain(type, value)) {
             return List.of(value);
+        }
+        if (type.equals("phone") && isPlainPhone(value)) {
+            return List.of(PhoneScreen.withoutTrunkZero(value.strip()));
         }
         String text = Wrappings.unwrapped(SpreadsheetCells.text(Wrappings.visible(value)));
         if (type.equals("email")) {
@@ -111,13 +117,30 @@ final class Repairs {
 
     /** Spares nearly every value the patterns. */
     private static boolean isPlain(String type, String value) {
-        if (type.endsWith("_sha256") || value.endsWith("0000")) {
+        if (type.endsWith("_sha256")) {
+            return value.length() == HEX_DIGITS_OF_SHA256 && consistsOf(value, "0123456789abcdef");
+        }
+        if (value.endsWith("0000")) {
             return false;
         }
+        int innerEnd = value.length() - (type.equals("email") ? 1 : 3);
         for (int i = 0; i < value.length(); i++) {
             char c = value.charAt(i);
-            boolean isInnerDot = c == '.' && i < value.length() - (type.equals("email") ? 1 : 3);
+            boolean isInnerDot = c == '.' && i < innerEnd;
             if (c > 'z' || !(Character.isLetterOrDigit(c) || isInnerDot || c == '-' || c == '_' || c == '@')) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isPlainPhone(String value) {
+        return consistsOf(value, "0123456789+ ()-");
+    }
+
+    private static boolean consistsOf(String value, String chars) {
+        for (int i = 0; i < value.length(); i++) {
+            if (chars.indexOf(value.charAt(i)) < 0) {
                 return false;
             }
         }

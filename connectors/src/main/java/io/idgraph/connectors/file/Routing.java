@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides which tenant each row of one part goes to. */
 public final class Routing {
     /** Makes a row for its tenant. */
-    interface RowMaker {
+    interface Maker {
         /** The row adds its own brands to those of the part's folders. */
         Row make(Route route, Map<String, String> brands);
     }
@@ -26,6 +26,9 @@ public final class Routing {
     private final Map<String, String> folderBrands = new HashMap<>();
     private final Map<String, String> folderTenants = new HashMap<>();
     private final Map<String, Route> routes = new HashMap<>();
+
+    /** If all rows have one tenant, and it has passed. */
+    private @Nullable Route onlyRoute;
 
     /**
      * For one part.
@@ -60,7 +63,10 @@ public final class Routing {
     }
 
     /** Refuses the row unless its values at the place, and its folders, name exactly one tenant that exists. */
-    Row route(long line, List<String> values, RowMaker maker) {
+    Row route(long line, List<String> values, Maker maker) {
+        if (onlyRoute != null) {
+            return maker.make(onlyRoute, newBrands());
+        }
         List<String> names = new ArrayList<>(values);
         names.addAll(namedByFolders);
         String name = names.isEmpty() ? "" : names.getFirst();
@@ -93,6 +99,11 @@ public final class Routing {
                 return Row.Unusable.ofOtherTenant(line, folder.getKey(), folder.getValue(), route.tenant());
             }
         }
-        return maker.make(route, new HashMap<>(folderBrands));
+        onlyRoute = place == null ? route : null;
+        return maker.make(route, newBrands());
+    }
+
+    private Map<String, String> newBrands() {
+        return folderBrands.isEmpty() ? new HashMap<>(2) : new HashMap<>(folderBrands);
     }
 }

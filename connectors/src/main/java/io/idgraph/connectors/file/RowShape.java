@@ -17,6 +17,9 @@ final class RowShape {
     private static final Pattern LINE_BREAK = Pattern.compile("\r\n?|\n");
     private static final Set<String> NEVER_A_WORD = Set.of("email", "phone", Column.TIME);
 
+    /** As in email_sha256. */
+    private static final int DIGITS_OF_A_NAME_MAX = 3;
+
     private final List<Column> columns;
     private final List<String> names;
     private final Set<String> anyName;
@@ -26,7 +29,7 @@ final class RowShape {
     private final int namedWidth;
     private final int widthMax;
 
-    RowShape(CsvHeader header, String head) {
+    RowShape(Header header, String head) {
         this.columns = header.columns();
         this.names = folded(header.row().cells());
         this.anyName = names.stream().filter(name -> !name.isEmpty()).collect(Collectors.toSet());
@@ -45,26 +48,29 @@ final class RowShape {
         this.widthMax = widthMax(header.row().rowsBelow(head));
     }
 
-    int namedWidth() {
-        return namedWidth;
-    }
-
     /** Files that were joined end to end repeat their header. */
     boolean isBlankOrHeader(List<String> cells) {
-        return cells.stream().allMatch(String::isEmpty)
+        return SpreadsheetCells.areEmpty(cells)
                 || (cells.getFirst().equalsIgnoreCase(names.getFirst())
                         && folded(cells).equals(names));
     }
 
     /** A word such as "mobile" turns up in data too, but hardly in a row that has no identifier with a digit or an @. */
     boolean isOtherHeader(List<String> cells) {
+        for (int i = 0; i < Math.min(cells.size(), namedWidth); i++) {
+            if (columns.get(i).type() != null && isData(cells.get(i))) {
+                return endsInOtherHeader(cells);
+            }
+        }
+        return hasNamesUnderNames(cells);
+    }
+
+    private boolean hasNamesUnderNames(List<String> cells) {
         List<Integer> read = IntStream.range(0, Math.min(cells.size(), namedWidth))
                 .filter(i -> columns.get(i).type() != null)
                 .boxed()
                 .toList();
-        if (read.stream().map(cells::get).anyMatch(RowShape::isData)) {
-            return endsInOtherHeader(cells);
-        }
+
         List<String> typesNamed = read.stream()
                 .filter(i -> isName(cells.get(i)))
                 .map(i -> String.valueOf(columns.get(i).type()))
@@ -86,9 +92,9 @@ final class RowShape {
                         && 2 * cells.stream().filter(this::isName).count() > cells.size());
     }
 
-    /** In the first or last column, a line break between stray quotes is part of the cell's padding. */
+    /** In the first or last column, a line break between stray quotes is part of the cell's padding. So a row with one comes padded too. */
     @Nullable
-    String problemWith(List<String> cells, List<String> padded) {
+    String problemWith(List<String> cells, @Nullable List<String> padded) {
         if (cells.size() == 1 && columns.size() > 1) {
             return "the line has no delimiter; is it a note or a total?";
         }
@@ -101,7 +107,7 @@ final class RowShape {
                 return "column " + (column + 1)
                         + ": a value under no column name; quote any cell that contains the delimiter";
             }
-            if (holdsRows(padded.get(column), column, cells.size())) {
+            if (padded != null && holdsRows(padded.get(column), column, cells.size())) {
                 return "column " + (column + 1) + ": the cell runs over "
                         + LINE_BREAK.split(padded.get(column), -1).length
                         + " lines that look like rows; is there a stray quote?";
@@ -152,7 +158,16 @@ final class RowShape {
     }
 
     private static boolean isData(String cell) {
-        return DATA.matcher(cell).find() && !NAME_WITH_A_DIGIT.matcher(cell).matches();
+        int digits = 0;
+        for (int i = 0; i < cell.length(); i++) {
+            char c = cell.charAt(i);
+            if (c == '@' || (c >= '0' && c <= '9' && (i == 0 || ++digits > DIGITS_OF_A_NAME_MAX))) {
+                return true;
+            }
+        }
+        return digits > 0
+                && DATA.matcher(cell).find()
+                && !NAME_WITH_A_DIGIT.matcher(cell).matches();
     }
 
     private boolean isName(String cell) {

@@ -8,4 +8,11 @@ public interface Rows {
     /** Null at the end. */
     @Nullable
     Row next() throws IOException;
+
+    /** From 0 to 1, or NaN if only the position in the file can tell. */
+    default double fractionRead() {
+        return Double.NaN;
+    }
+
+    default void close() throws IOException {}
 }

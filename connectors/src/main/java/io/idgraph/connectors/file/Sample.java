@@ -1,67 +1,90 @@
 package io.idgraph.connectors.file;
 
-import java.util.Collections;
-import java.util.Comparator;
+import io.idgraph.connectors.file.Person.LinkedId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a check has noted of the keys that rank lowest. A key that is kept in the end was kept from its first row on, so
- * the order of the rows changes nothing.
+ * the order of the rows changes nothing. Ranks have hashes in them, and of two keys
+ * with the same one only the first is kept.
  */
 final class Sample<V> {
-    private record Ranked(long rank, String key) {}
+    private static final int HASH_BITS = 31;
+    private static final int DROPPED_BITS = 26;
 
-    private static final Comparator<Ranked> ORDER =
-            Comparator.comparingLong(Ranked::rank).thenComparing(Ranked::key);
+    private record Entry<V>(String key, V notes) {}
 
     private final int keysMax;
-    private final ToLongFunction<String> rank;
     private final Supplier<V> blank;
-    private final Map<String, V> kept = new HashMap<>();
-    private final Queue<Ranked> highestFirst = new PriorityQueue<>(ORDER.reversed());
+    private final Long2ObjectMap<Entry<V>> kept = new Long2ObjectOpenHashMap<>();
+
+    /** The ranks, negated so that the highest comes first. */
+    private final LongHeapPriorityQueue ranks = new LongHeapPriorityQueue();
+
+    private long highestRank = Long.MAX_VALUE;
     private boolean isPartial;
 
     Sample(int keysMax, Supplier<V> blank) {
-        this(keysMax, Distinct::hash, blank);
-    }
-
-    Sample(int keysMax, ToLongFunction<String> rank, Supplier<V> blank) {
-        this.keysMax = keysMax;
-        this.rank = rank;
         this.blank = blank;
+        this.keysMax = keysMax;
     }
 
-    /** Null if the key is not kept. */
+    /** Ranks an ID by the number in it, to 26 bits of precision, and then by its hash. */
+    static long byNumber(LinkedId id) {
+        String text = id.text();
+        long number = 0;
+        for (int i = id.type().length(); i < text.length() && number < Long.MAX_VALUE / 100; i++) {
+            number = SpreadsheetCells.isDigit(text, i) ? 10 * number + (text.charAt(i) - '0') : number;
+        }
+        // A double's bits rise with its value, and this one's exponent needs only six of them.
+        long bits = (Double.doubleToRawLongBits(number + 1.0) - Double.doubleToRawLongBits(1)) >> DROPPED_BITS;
+        return bits << HASH_BITS | (id.hash() >>> (Long.SIZE - 1 - HASH_BITS));
+    }
+
+    /** Null if the key is not kept. A key must always come with the same rank, which is never negative. */
     @Nullable
-    V of(String key) {
-        V notes = kept.get(key);
-        if (notes != null) {
-            return notes;
-        }
-        var ranked = new Ranked(rank.applyAsLong(key), key);
-        if (kept.size() == keysMax) {
+    V of(String key, long rank) {
+        if (rank > highestRank) {
             isPartial = true;
-            if (ORDER.compare(ranked, Objects.requireNonNull(highestFirst.peek())) > 0) {
-                return null;
-            }
-            kept.remove(highestFirst.remove().key());
+            return null;
         }
-        highestFirst.add(ranked);
-        return kept.computeIfAbsent(key, _ -> blank.get());
+        Entry<V> entry = kept.get(rank);
+        if (entry == null) {
+            entry = new Entry<>(key, blank.get());
+            admit(rank, entry);
+        }
+        return entry.key.equals(key) ? entry.notes : null;
     }
 
+    /** A new map. */
     Map<String, V> kept() {
-        return Collections.unmodifiableMap(kept);
+        Map<String, V> byKey = HashMap.newHashMap(kept.size());
+        kept.values().forEach(entry -> byKey.put(entry.key, entry.notes));
+        return byKey;
+    }
+
+    Stream<Map.Entry<String, V>> entries() {
+        return kept.values().stream().map(entry -> Map.entry(entry.key, entry.notes));
     }
 
     boolean isPartial() {
         return isPartial;
+    }
+
+    private void admit(long rank, Entry<V> entry) {
+        if (kept.size() == keysMax) {
+            isPartial = true;
+            kept.remove(-ranks.dequeueLong());
+        }
+        kept.put(rank, entry);
+        ranks.enqueue(-rank);
+        highestRank = kept.size() == keysMax ? -ranks.firstLong() : Long.MAX_VALUE;
     }
 }

@@ -5,8 +5,6 @@ import static java.util.stream.Collectors.joining;
 import io.idgraph.connectors.file.Person.LinkedId;
 import io.idgraph.connectors.file.Sightings.Crowd;
 import io.idgraph.connectors.file.Sightings.Sighting;
-import io.idgraph.graph.identifier.Kind;
-import io.idgraph.graph.identifier.VendorTypes;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,15 +26,10 @@ final class SharedValues implements FileCheck {
     /** A model and a kiosk cannot be told apart, and either joins its anonymous visitors. */
     private static final int COOKIES_PER_DEVICE_MIN = 20;
 
-    private record Cell(LinkedId id, Evidence evidence) {
-        String type() {
-            return id.type();
-        }
-    }
-
     private final Fields fields;
     private final Map<String, Boolean> isQuestioned = new HashMap<>();
-    private final Map<String, Evidence> evidence = new HashMap<>();
+    private final Map<String, Boolean> mayHoldModels = new HashMap<>();
+
     private final Sightings sightings;
     private final int watcher;
 
@@ -50,10 +43,11 @@ final class SharedValues implements FileCheck {
                 crowd -> crowds.merge(Person.typeOf(crowd.identifier()), crowd, BinaryOperator.minBy(FIRST_FIRST)));
     }
 
-    private boolean isQuestioned(String type) {
-        return isQuestioned.computeIfAbsent(
-                type,
-                _ -> (KnownColumns.isDevice(type) || KnownColumns.isCustomType(type)) && fields.nameOf(type) != null);
+    /** An old profile may well have many emails. */
+    private boolean isQuestioned(IdType type) {
+        return (type.isDevice() || type.isCustom())
+                && isQuestioned.computeIfAbsent(
+                        type.name(), name -> !name.equals(IdentifierTable.GROUP) && fields.nameOf(name) != null);
     }
 
     @Override
@@ -64,60 +58,53 @@ final class SharedValues implements FileCheck {
 
     @Override
     public void look(Row row, Person person) {
-        if (person.ids().stream().noneMatch(id -> isQuestioned(id.type()))) {
-            return;
+        for (LinkedId value : person.ids()) {
+            if (isQuestioned(value.of())) {
+                look(value, row, person);
+            }
         }
-        List<Cell> cells = person.ids().stream()
-                .map(id -> new Cell(id, evidence.computeIfAbsent(id.type(), Evidence::of)))
-                .sorted(Comparator.comparing(Cell::evidence))
-                .toList();
-        for (Cell value : cells) {
-            if (!isQuestioned(value.type())) {
-                continue;
+    }
+
+    private void look(LinkedId value, Row row, Person person) {
+        boolean isDevice = value.of().isDevice();
+        LinkedId best = null;
+        LinkedId cookie = null;
+        boolean mayBeShared =
+                !isDevice || (mayHoldModels.computeIfAbsent(value.type(), fields::mayHoldModels) && !isDeviceId(value));
+        for (LinkedId other : person.ids()) {
+            if (mayBeShared
+                    && (best == null
+                            || other.of().evidence().compareTo(best.of().evidence()) < 0)
+                    && (!other.type().equals(value.type()) || isDeviceId(other))
+                    && (row.claimsContacts() || !mayBeAFriends(other.of().evidence()))) {
+                best = other;
             }
-            boolean isDevice = KnownColumns.isDevice(value.type());
-            if (!isDevice || (!isDeviceId(value) && fields.mayHoldModels(value.type()))) {
-                cells.stream()
-                        .filter(other -> !other.type().equals(value.type()) || isDeviceId(other))
-                        .filter(other -> row.claimsContacts() || !mayBeAFriends(other))
-                        .findFirst()
-                        .ifPresent(other -> note(
-                                value,
-                                other,
-                                isDevice
-                                        ? PEOPLE_PER_MODEL_MIN
-                                        : other.evidence().neededAgainst(value.evidence()),
-                                row.line()));
+            if (cookie == null && (other.of().isBrowser() || other.type().equals(IdentifierTable.GROUP))) {
+                cookie = other;
             }
-            if (isDevice) {
-                cells.stream()
-                        .filter(SharedValues::isBrowser)
-                        .findFirst()
-                        .ifPresent(cookie -> note(value, cookie, COOKIES_PER_DEVICE_MIN, row.line()));
-            }
+        }
+        if (best != null) {
+            int needed = isDevice
+                    ? PEOPLE_PER_MODEL_MIN
+                    : best.of().evidence().neededAgainst(value.of().evidence());
+            sightings.add(watcher, value, best, needed, row.line());
+        }
+        if (isDevice && cookie != null && !cookie.equals(best)) {
+            sightings.add(watcher, value, cookie, COOKIES_PER_DEVICE_MIN, row.line());
         }
     }
 
     /** The rules hold a second one until it is confirmed. */
-    private static boolean mayBeAFriends(Cell cell) {
-        return cell.evidence() == Evidence.EMAIL || cell.evidence() == Evidence.PHONE;
+    private static boolean mayBeAFriends(Evidence evidence) {
+        return evidence == Evidence.EMAIL || evidence == Evidence.PHONE;
     }
 
-    private static boolean isDeviceId(Cell cell) {
-        return KnownColumns.isDevice(cell.type())
-                && DEVICE_ID.matcher(cell.id().value()).matches();
-    }
-
-    private void note(Cell value, Cell person, int needed, long line) {
-        sightings.add(watcher, value.id(), person.id(), needed, line);
-    }
-
-    private static boolean isBrowser(Cell cell) {
-        return cell.type().equals("cookie") || VendorTypes.kindOf(cell.type()) == Kind.COOKIE;
+    private static boolean isDeviceId(LinkedId id) {
+        return id.of().isDevice() && DEVICE_ID.matcher(id.value()).matches();
     }
 
     private String objection(Crowd crowd) {
-        var value = new LinkedId(Person.typeOf(crowd.identifier()), crowd.identifier());
+        var value = new LinkedId(IdType.of(Person.typeOf(crowd.identifier())), crowd.identifier());
         List<Sighting> rivals = crowd.people();
         String lines = rivals.stream()
                 .limit(LINES_SHOWN)
@@ -129,7 +116,7 @@ final class SharedValues implements FileCheck {
                         value.value(),
                         lines,
                         rivals.size() > LINES_SHOWN ? " and more" : "",
-                        rivals.getFirst().personType(),
+                        IdentifierTable.shown(rivals.getFirst().personType()),
                         fields.remedy(value.type(), '"'));
     }
 }

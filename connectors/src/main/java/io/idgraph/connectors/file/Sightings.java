@@ -51,8 +51,8 @@ public final class Sightings implements Closeable {
     void add(int watcher, Person.LinkedId value, Person.LinkedId person, int needed, long line) {
         record.resize(0);
         record.varint(watcher).string(value.text()).string(person.type());
-        record.i64(Distinct.hash(person.text())).varint(line).varint(needed).varint(count++);
-        byValue.add(Distinct.hash(value.text()) + watcher, record);
+        record.i64(person.hash()).varint(line).varint(needed).varint(count++);
+        byValue.add(value.hash() + watcher, record);
     }
 
     /** Tells the watchers of the crowds among all that has been added since the last call. Any thread may call it. */

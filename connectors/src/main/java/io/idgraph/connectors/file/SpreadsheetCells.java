@@ -1,5 +1,7 @@
 package io.idgraph.connectors.file;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -39,7 +41,26 @@ final class SpreadsheetCells {
             Pattern.compile("[1-9]\\d{0,2}([ .,'\\u2019\\u00A0\\u202F])\\d{3}(\\1\\d{3})*([.,]00?)?");
     private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?(totals?|sum|summe|gesamt|totaal|totale):?");
 
+    private static final int TOTAL_CHARS_MAX = "grand totaal:".length();
+
     private SpreadsheetCells() {}
+
+    static List<String> texts(List<String> cells) {
+        List<String> texts = new ArrayList<>(cells.size());
+        for (int i = 0; i < cells.size(); i++) {
+            texts.add(text(cells.get(i)));
+        }
+        return texts;
+    }
+
+    static boolean areEmpty(List<String> cells) {
+        for (int i = 0; i < cells.size(); i++) {
+            if (!cells.get(i).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
 
     /** Without padding, or the {@code ="007"} that keeps a spreadsheet from dropping leading zeros. */
     static String text(String cell) {
@@ -59,25 +80,40 @@ final class SpreadsheetCells {
 
     /** Empty, a formula's error, or a database's null. */
     static boolean isMissing(String text) {
-        return NO_VALUE.contains(text)
-                || (text.startsWith("#") && NAMED_ERROR.matcher(text).matches())
-                || (text.indexOf(':') > 0 && NUMBERED_ERROR.matcher(text).matches());
+        if (text.isEmpty() || text.charAt(0) == '#' || text.charAt(0) == '\\') {
+            return NO_VALUE.contains(text) || NAMED_ERROR.matcher(text).matches();
+        }
+        return text.charAt(0) > '9'
+                && text.indexOf(':') > 0
+                && NUMBERED_ERROR.matcher(text).matches();
     }
 
     /** A file that was joined to another brings its byte-order mark along. */
     private static boolean isPadding(char c) {
-        return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == '\uFEFF';
+        return (c <= ' ' || c > '~') && (Character.isWhitespace(c) || Character.isSpaceChar(c) || c == '\uFEFF');
     }
 
     /** A number with separators for thousands, as in 10,045. */
     static boolean isGrouped(String text) {
         return text.length() > 4
-                && text.charAt(0) <= '9'
+                && isDigit(text, 0)
+                && (isSeparator(text, 1) || isSeparator(text, 2) || isSeparator(text, 3))
                 && GROUPED.matcher(text).matches();
     }
 
+    static boolean isDigit(String text, int place) {
+        return text.charAt(place) >= '0' && text.charAt(place) <= '9';
+    }
+
+    private static boolean isSeparator(String text, int place) {
+        return !Character.isLetterOrDigit(text.charAt(place));
+    }
+
     static boolean isTotal(String text) {
-        return TOTAL.matcher(text).matches();
+        return !text.isEmpty()
+                && "GgSsTt".indexOf(text.charAt(0)) >= 0
+                && text.length() <= TOTAL_CHARS_MAX
+                && TOTAL.matcher(text).matches();
     }
 
     static boolean isCount(String text) {
@@ -86,7 +122,9 @@ final class SpreadsheetCells {
 
     /** A long number that has lost digits, as in 4.15556E+09. */
     static boolean isRounded(String text) {
-        boolean mayBe = text.indexOf('+', 1) > 1 || text.indexOf('.') == 1 || text.indexOf(',') == 1;
+        boolean mayBe = text.length() > 3
+                && text.charAt(0) <= '9'
+                && (text.charAt(1) == '.' || text.charAt(1) == ',' || text.indexOf('+', 1) > 1);
         return mayBe && ROUNDED.matcher(text).matches();
     }
 

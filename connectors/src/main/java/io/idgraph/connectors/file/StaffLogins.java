@@ -1,6 +1,7 @@
 package io.idgraph.connectors.file;
 
 import io.idgraph.connectors.file.Person.LinkedId;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,14 +28,12 @@ final class StaffLogins implements FileCheck {
     private static final class Partners {
         final Map<String, Distinct> bySort = new TreeMap<>();
 
-        void add(String sort, String partner) {
+        void add(String sort, long partner) {
             bySort.computeIfAbsent(sort, _ -> new Distinct()).add(partner);
         }
 
         Map.Entry<String, Distinct> most() {
-            return bySort.entrySet().stream()
-                    .max(Comparator.comparingLong(Partners::people))
-                    .orElseThrow();
+            return Collections.max(bySort.entrySet(), Comparator.comparingLong(Partners::people));
         }
 
         long people() {
@@ -47,23 +46,35 @@ final class StaffLogins implements FileCheck {
         }
     }
 
+    private static final class Partner {
+        String sort = "";
+        long hash;
+    }
+
     private static final class OfType {
         final Sample<Partners> suspects = new Sample<>(SAMPLE_MAX, Partners::new);
 
-        /** A few clerks among millions of customers are in no sample of suspects, but they are in one of pairs. */
-        final Sample<Boolean> pairs = new Sample<>(SAMPLE_MAX, () -> true);
+        /** A few clerks among millions of customers are in no sample of suspects, but they are in one of pairs. It has a suspect for each. */
+        final Sample<Partner> pairs = new Sample<>(SAMPLE_MAX, Partner::new);
 
-        void add(String suspect, String sort, String partner) {
-            Optional.ofNullable(suspects.of(suspect)).ifPresent(partners -> partners.add(sort, partner));
-            pairs.of(suspect + '\0' + sort + '\0' + partner);
+        void add(LinkedId suspect, String sort, long partner) {
+            Partners partners = suspects.of(suspect.text(), suspect.hash());
+            if (partners != null) {
+                partners.add(sort, partner);
+            }
+            Partner pair = pairs.of(suspect.text(), Distinct.mix(suspect.hash() ^ Distinct.mix(partner)));
+            if (pair != null) {
+
+                pair.sort = sort;
+                pair.hash = partner;
+            }
         }
 
         Optional<Map.Entry<String, Partners>> busiestOfStaff() {
             Map<String, Partners> inPairs = new HashMap<>();
-            for (String pair : pairs.kept().keySet()) {
-                String[] parts = pair.split("\0", 3);
-                inPairs.computeIfAbsent(parts[0], _ -> new Partners()).add(parts[1], parts[2]);
-            }
+            pairs.entries()
+                    .forEach(pair -> inPairs.computeIfAbsent(pair.getKey(), _ -> new Partners())
+                            .add(pair.getValue().sort, pair.getValue().hash));
             return busiestIfStaff(suspects.kept()).or(() -> busiestIfStaff(inPairs));
         }
     }
@@ -78,18 +89,21 @@ final class StaffLogins implements FileCheck {
     @Override
     public void look(Row row, Person person) {
         // The rules keep logins apart, whatever email they share.
-        List<LinkedId> logins = person.all("login");
-        for (LinkedId suspect : logins.isEmpty() ? person.all("email") : logins) {
-            // A row with three emails is still one person's.
-            Map<String, String> partners = person.besides(suspect).stream()
-                    .collect(Collectors.toMap(
-                            id -> id.isIssued() ? "values of " + id.type() : CONTACTS, LinkedId::text, String::concat));
-            if (!row.claimsContacts()) {
-                // These may be gifts or invitations, which the rules hold.
-                partners.remove(CONTACTS);
+        for (LinkedId suspect : person.logins().isEmpty() ? person.emails() : person.logins()) {
+            List<LinkedId> others = person.besides(suspect);
+            if (others.isEmpty()) {
+                continue;
             }
-            partners.forEach((sort, partner) ->
-                    byType.computeIfAbsent(suspect.type(), _ -> new OfType()).add(suspect.text(), sort, partner));
+            OfType ofType = byType.computeIfAbsent(suspect.type(), _ -> new OfType());
+            // A row with three emails is still one person's. Unclaimed, they may be gifts, which the rules hold.
+            if (others.getFirst().isIssued()) {
+                others.stream()
+                        .collect(Collectors.groupingBy(LinkedId::type))
+                        .forEach((type, ids) ->
+                                ofType.add(suspect, "values of " + IdentifierTable.shown(type), Person.hashOf(ids)));
+            } else if (row.claimsContacts()) {
+                ofType.add(suspect, CONTACTS, Person.hashOf(others));
+            }
         }
     }
 
@@ -119,21 +133,21 @@ final class StaffLogins implements FileCheck {
     }
 
     private static Optional<Map.Entry<String, Partners>> busiestIfStaff(Map<String, Partners> suspects) {
-        long all = peopleOfThoseWith(1, suspects);
-        if (2 * peopleOfThoseWith(CONTACTS_OF_FEW, suspects) <= all
-                && 10 * peopleOfThoseWith(CONTACTS_OF_NONE, suspects) <= all) {
+        long all = 0;
+        long ofFew = 0;
+        long ofNone = 0;
+        for (Partners partners : suspects.values()) {
+            long people = partners.people();
+            all += people;
+            ofFew += people >= CONTACTS_OF_FEW ? people : 0;
+            ofNone += people >= CONTACTS_OF_NONE ? people : 0;
+        }
+        if (2 * ofFew <= all && 10 * ofNone <= all) {
             return Optional.empty();
         }
         return new TreeMap<>(suspects)
                 .entrySet().stream()
                         .max(Comparator.comparingLong(
                                 suspect -> suspect.getValue().people()));
-    }
-
-    private static long peopleOfThoseWith(int least, Map<String, Partners> suspects) {
-        return suspects.values().stream()
-                .mapToLong(Partners::people)
-                .filter(count -> count >= least)
-                .sum();
     }
 }

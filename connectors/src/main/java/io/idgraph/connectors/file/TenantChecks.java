@@ -44,7 +44,7 @@ public final class TenantChecks implements FileCheck {
     }
 
     /** Gives every tenant's objections, and remembers about {@code rowsKeptMax} rows at a time. */
-    public static List<String> run(Function<String, List<FileCheck>> checksFor, PartRows rows, long rowsKeptMax)
+    public static List<String> run(Function<String, List<FileCheck>> checksFor, Table rows, long rowsKeptMax)
             throws IOException {
         List<String> objections = new ArrayList<>();
         Set<String> done = new HashSet<>();

@@ -35,7 +35,6 @@ public final class TextFile {
     private final BufferedReader reader;
     private long rowLine = 1;
     private int rowChars;
-    private long lineBreaks;
 
     /** A byte-order mark overrides the encoding given. The caller closes the stream. */
     public TextFile(InputStream bytes, Charset encoding) throws IOException {
@@ -86,11 +85,6 @@ public final class TextFile {
         return reader;
     }
 
-    /** Whether no line break follows this line, which must have been read. */
-    boolean endsWithin(long line) {
-        return line > lineBreaks;
-    }
-
     void rowStarts(long line) {
         rowLine = line;
         rowChars = 0;
@@ -117,7 +111,13 @@ public final class TextFile {
         public int read(char[] buffer, int offset, int length) throws IOException {
             int count = super.read(buffer, offset, length);
             int kept = 0;
-            for (int i = 0; i < count; i++) {
+            while (kept < count && buffer[offset + kept] != ByteOrderMark.UTF_BOM) {
+                kept++;
+            }
+            if (kept > 0) {
+                isAtLineStart = buffer[offset + kept - 1] == '\n' || buffer[offset + kept - 1] == '\r';
+            }
+            for (int i = kept; i < count; i++) {
                 char c = buffer[offset + i];
                 if (c != ByteOrderMark.UTF_BOM || !isAtLineStart) {
                     buffer[offset + kept++] = c;
@@ -129,7 +129,6 @@ public final class TextFile {
     }
 
     private final class Metered extends FilterReader {
-        private char previous;
 
         Metered(Reader source) {
             super(source);
@@ -143,10 +142,6 @@ public final class TextFile {
             }
             int count = super.read(buffer, offset, length);
             rowChars += count;
-            for (int i = offset; i < offset + count; i++) {
-                lineBreaks += buffer[i] == '\r' || (buffer[i] == '\n' && previous != '\r') ? 1 : 0;
-                previous = buffer[i];
-            }
             return count;
         }
     }

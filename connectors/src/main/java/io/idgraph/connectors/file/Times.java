@@ -53,8 +53,17 @@ public final class Times {
         this.zone = zone;
     }
 
+    boolean hasPattern() {
+        return custom != null;
+    }
+
     /** Empty if the text is not a time. */
     public OptionalLong millis(String cell) {
+        OptionalLong usual = custom == null ? UsualTimes.millis(cell, zone) : OptionalLong.empty();
+        return usual.isPresent() ? usual : parse(cell);
+    }
+
+    OptionalLong parse(String cell) {
         if (custom == null && EPOCH_MILLIS.matcher(cell).matches()) {
             return OptionalLong.of(Long.parseLong(cell));
         }

@@ -19,7 +19,8 @@ import java.util.regex.Pattern;
 final class ZeroedIds implements FileCheck {
     private static final int DIGITS_KEPT = 15;
     private static final int DIGITS_SHOWN = 6;
-    private static final Pattern LONG_NUMBER = Pattern.compile("-?0*+([1-9]\\d{11,511})");
+    private static final int DIGITS_MIN = 12;
+    private static final Pattern LONG_NUMBER = Pattern.compile("-?0*+([1-9]\\d{" + (DIGITS_MIN - 1) + ",511})");
 
     /** Chance gives so many, in most of a column's IDs, to about one small file in a thousand. */
     private static final int ZEROS_MIN = 5;
@@ -49,7 +50,7 @@ final class ZeroedIds implements FileCheck {
         String example = "";
 
         Counts(Sample<OfId> sample) {
-            sample.kept().entrySet().stream()
+            sample.entries()
                     .sorted(Comparator.comparingLong(id -> id.getValue().line))
                     .forEach(id -> add(id.getKey(), id.getValue()));
         }
@@ -96,17 +97,30 @@ final class ZeroedIds implements FileCheck {
     public void look(Row row, Person person) {
         for (String identifier : row.identifiers()) {
             int colon = identifier.indexOf(':');
+            if (!endsInDigits(identifier)) {
+                continue;
+            }
             Matcher number = LONG_NUMBER.matcher(identifier).region(colon + 1, identifier.length());
             if (colon > 0 && number.matches()) {
-                note(identifier.substring(0, colon), number.group(1), person.all("email"), row.line());
+                note(identifier.substring(0, colon), number.group(1), person.emails(), row.line());
             }
         }
+    }
+
+    /** Spares most values the pattern. */
+    private static boolean endsInDigits(String text) {
+        int digits = 0;
+        while (digits < Math.min(DIGITS_MIN, text.length())
+                && SpreadsheetCells.isDigit(text, text.length() - 1 - digits)) {
+            digits++;
+        }
+        return digits == DIGITS_MIN;
     }
 
     private void note(String type, String id, List<Person.LinkedId> emails, long line) {
         OfId seen = bySort.computeIfAbsent(
                         new Sort(type, id.length() > DIGITS_KEPT), _ -> new Sample<>(IDS_MAX, OfId::new))
-                .of(id);
+                .of(id, Distinct.hash(id));
         if (seen == null) {
             return;
         }
@@ -114,7 +128,7 @@ final class ZeroedIds implements FileCheck {
             seen.line = line;
         }
         if (!emails.isEmpty()) {
-            seen.emails.add(emails.toString());
+            seen.emails.add(Person.hashOf(emails));
         }
     }
 

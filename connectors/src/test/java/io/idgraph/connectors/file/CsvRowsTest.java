@@ -48,11 +48,11 @@ class CsvRowsTest {
     @Test
     void readsOtherEncodingsByTheirMarkOrByNameAndNeverGuesses() throws IOException {
         String file = "login\nzoë\n";
-        assertThat(read(("\uFEFF" + file).getBytes(UTF_16LE), UTF_8, CsvOptions.DEFAULT))
+        assertThat(read(("\uFEFF" + file).getBytes(UTF_16LE), UTF_8, TableOptions.DEFAULT))
                 .containsExactly("2 0 [login:zoë]");
-        assertThat(read(file.getBytes(ISO_8859_1), ISO_8859_1, CsvOptions.DEFAULT))
+        assertThat(read(file.getBytes(ISO_8859_1), ISO_8859_1, TableOptions.DEFAULT))
                 .containsExactly("2 0 [login:zoë]");
-        assertThat(read(file.getBytes(ISO_8859_1), UTF_8, CsvOptions.DEFAULT))
+        assertThat(read(file.getBytes(ISO_8859_1), UTF_8, TableOptions.DEFAULT))
                 .containsExactly("2 column 1: " + TextFile.WRONG_ENCODING);
     }
 
@@ -86,7 +86,7 @@ class CsvRowsTest {
 
     @Test
     void renamesAndIgnoresColumns() throws IOException {
-        CsvOptions options = new CsvOptions(
+        TableOptions options = new TableOptions(
                 null,
                 new ColumnChoice(Map.of("e-mail", "email", "Seen at", "ts"), Set.of(), Set.of("notes"), Set.of()),
                 new Times("dd.MM.yyyy HH:mm", ZoneId.of("Europe/Berlin")));
@@ -268,8 +268,8 @@ class CsvRowsTest {
         byte[] file = "Email,Employee,Location,Device ID\na@x.org,Pat,High Street,3".getBytes(UTF_8);
         var named = new ColumnChoice(Map.of("Device ID", "device"), Set.of(), Set.of(), Set.of());
 
-        assertThat(read(file, UTF_8, CsvOptions.DEFAULT)).containsExactly("2 0 [email:a@x.org]");
-        assertThat(read(file, UTF_8, new CsvOptions(null, named, CsvOptions.DEFAULT.times())))
+        assertThat(read(file, UTF_8, TableOptions.DEFAULT)).containsExactly("2 0 [email:a@x.org]");
+        assertThat(read(file, UTF_8, new TableOptions(null, named, TableOptions.DEFAULT.times())))
                 .containsExactly("2 0 [email:a@x.org, device:3]");
     }
 
@@ -311,11 +311,11 @@ class CsvRowsTest {
     void readsWhatTheUserNamesAndNamesEveryMistakeAtOnce() throws IOException {
         byte[] file = "Email,Phone,Record ID,Card,2nd\na@x.org,1,7,10.045,x".getBytes(UTF_8);
         var chosen = new ColumnChoice(Map.of(), Set.of("email", "record id"), Set.of(), Set.of("Card"));
-        assertThat(read(file, UTF_8, new CsvOptions(null, chosen, CsvOptions.DEFAULT.times())))
+        assertThat(read(file, UTF_8, new TableOptions(null, chosen, TableOptions.DEFAULT.times())))
                 .containsExactly("2 0 [email:a@x.org, record_id:7, card:10.045]");
 
         var wrong = new ColumnChoice(Map.of("Mail", "email"), Set.of("2nd", "Fax"), Set.of(), Set.of());
-        assertThatThrownBy(() -> read(file, UTF_8, new CsvOptions(null, wrong, CsvOptions.DEFAULT.times())))
+        assertThatThrownBy(() -> read(file, UTF_8, new TableOptions(null, wrong, TableOptions.DEFAULT.times())))
                 .hasMessageContainingAll("no column is named \"Mail\", \"Fax\"", "give \"2nd\" a type");
     }
 
@@ -324,7 +324,7 @@ class CsvRowsTest {
         byte[] file = "user_id,customer_id\n1,2".getBytes(UTF_8);
         var chosen = new ColumnChoice(Map.of(), Set.of(), Set.of(), Set.of("customer_id"));
 
-        assertThatThrownBy(() -> read(file, UTF_8, new CsvOptions(null, chosen, CsvOptions.DEFAULT.times())))
+        assertThatThrownBy(() -> read(file, UTF_8, new TableOptions(null, chosen, TableOptions.DEFAULT.times())))
                 .hasMessageContaining("each of \"user_id\", \"customer_id\" could be the login");
     }
 
@@ -457,14 +457,14 @@ class CsvRowsTest {
     }
 
     private static List<String> read(String file, ColumnChoice columns) throws IOException {
-        return read(file.getBytes(UTF_8), UTF_8, new CsvOptions(null, columns, CsvOptions.DEFAULT.times()));
+        return read(file.getBytes(UTF_8), UTF_8, new TableOptions(null, columns, TableOptions.DEFAULT.times()));
     }
 
     private static List<String> read(String file) throws IOException {
-        return read(file.getBytes(UTF_8), UTF_8, CsvOptions.DEFAULT);
+        return read(file.getBytes(UTF_8), UTF_8, TableOptions.DEFAULT);
     }
 
-    private static List<String> read(byte[] file, Charset encoding, CsvOptions options) throws IOException {
+    private static List<String> read(byte[] file, Charset encoding, TableOptions options) throws IOException {
         Rows rows = new CsvRows(new TextFile(new ByteArrayInputStream(file), encoding), options, Targets.SHOP);
         List<String> described = new ArrayList<>();
         for (Row row = rows.next(); row != null; row = rows.next()) {

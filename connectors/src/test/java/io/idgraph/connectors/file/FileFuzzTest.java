@@ -50,7 +50,7 @@ class FileFuzzTest {
         var text = new TextFile(new ByteArrayInputStream(file), UTF_8);
         return text.looksLikeJson()
                 ? new JsonLines(text, EventFormat.NATIVE, Targets.SHOP)
-                : new CsvRows(text, CsvOptions.DEFAULT, Targets.SHOP);
+                : new CsvRows(text, TableOptions.DEFAULT, Targets.SHOP);
     }
 
     private static int count(Rows rows, long linesMax) throws IOException {

@@ -70,7 +70,7 @@ class ManyTenantsTest {
     @Test
     void checksEachTenantApartHoweverLittleMemoryThereIs() throws IOException {
         try (PartRows rows = rows("a,7,a@x.org\nb,7,b@x.org\nc,7,c@x.org\nd,7,d@x.org\nd,7,e@x.org\nd,7,f@x.org\n")) {
-            CsvHeader header = Objects.requireNonNull(rows.header());
+            Header header = Objects.requireNonNull(rows.header());
             for (int rowsKept : List.of(1, 4, 100)) {
                 assertThat(TenantChecks.run(_ -> List.of(new StaffLogins(header)), rows, rowsKept))
                         .singleElement()
@@ -92,7 +92,8 @@ class ManyTenantsTest {
     private PartRows rows(String content) throws IOException {
         Files.writeString(folder.resolve("part"), "tenant,login,email\n" + content);
         var routing = new Routing("tenant", name -> new Target(name, Targets.SHOP.spelling()), Map.of(), Set.of());
-        var rows = new PartRows(UTF_8, (text, _) -> new CsvRows(text, CsvOptions.DEFAULT, routing));
+        var rows = new PartRows(
+                (source, _) -> new CsvRows(new TextFile(source.open(), UTF_8), TableOptions.DEFAULT, routing));
         rows.include(folder.toString());
         return rows;
     }

@@ -77,7 +77,9 @@ class MisleadingFilesTest {
     void aLostZeroIsPutBackOnlyWhereNoLocalNumberLooksTheSame(String region, String cell, String phone)
             throws IOException {
         var rows = new CsvRows(
-                text("phone\n" + cell), CsvOptions.DEFAULT, new Target("shop", () -> new Normalisation(region, false)));
+                text("phone\n" + cell),
+                TableOptions.DEFAULT,
+                new Target("shop", () -> new Normalisation(region, false)));
 
         assertThat(rows.next().identifiers()).containsExactly("phone:" + phone);
     }
@@ -258,7 +260,7 @@ class MisleadingFilesTest {
     }
 
     private static Rows segment(String lines, String... ignored) throws IOException {
-        return new JsonLines(text(lines), EventFormat.SEGMENT, Routing.allTo(Targets.SHOP), Set.of(ignored));
+        return new JsonLines(text(lines), EventFormat.SEGMENT, Routing.allTo(Targets.SHOP), Set.of(ignored), () -> {});
     }
 
     private String id(int digits) {
@@ -290,7 +292,7 @@ class MisleadingFilesTest {
     }
 
     private static CsvRows csv(String file, ColumnChoice columns) throws IOException {
-        return new CsvRows(text(file), new CsvOptions(null, columns, CsvOptions.DEFAULT.times()), Targets.SHOP);
+        return new CsvRows(text(file), new TableOptions(null, columns, TableOptions.DEFAULT.times()), Targets.SHOP);
     }
 
     private static TextFile text(String file) throws IOException {

@@ -307,7 +307,7 @@ class SameVerdictTest {
         var text = new TextFile(new ByteArrayInputStream(file.replace('\'', '"').getBytes(UTF_8)), UTF_8);
         var choice = new ColumnChoice(Map.of("own", ownType), Set.of(), Set.of(), Set.of());
         Rows rows = format == Format.CSV
-                ? new CsvRows(text, new CsvOptions(null, choice, CsvOptions.DEFAULT.times()), Targets.SHOP)
+                ? new CsvRows(text, new TableOptions(null, choice, TableOptions.DEFAULT.times()), Targets.SHOP)
                 : new JsonLines(text, EventFormat.valueOf(format.name()), Targets.SHOP);
         Fields fields = rows instanceof CsvRows csv ? csv.header() : new Fields.InJson(Set.of());
         LoginSample.Known known =

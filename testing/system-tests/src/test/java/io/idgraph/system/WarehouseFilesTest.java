@@ -130,7 +130,7 @@ class WarehouseFilesTest {
         write("part-0", "login,email\n7,a@x.org\n");
 
         write("part-1", "PAR1\0\0\0\0PAR1");
-        assertThat(importing("-t", "foreign-part").err()).contains("part-1 is a Parquet file", "duckdb");
+        assertThat(importing("-t", "foreign-part").err()).contains("cannot read", "part-1 as Parquet");
         write("part-1", "8,b@x.org\n");
         assertThat(importing("-t", "foreign-part").err()).contains("part-1, line 1", "add a header");
         write("part-1", "login,cookie\n8,c\n");

@@ -1,0 +1,130 @@
+package io.idgraph.connectors.file;
+
+import io.idgraph.client.Event;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.Seniors.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One group of an {@link IdentifierTable}, and the links that bring it in: a star around its strongest identifier. */
+final class OldProfile {
+    private static final Comparator<Member> STRONGEST_FIRST = Comparator.comparing(Member::isAlias)
+            .thenComparing(Member::role)
+            .thenComparing(member -> Objects.requireNonNull(member.identifier), Identifier.STRONGEST_FIRST);
+
+    /**
+     * One row's identifier.
+     *
+     * @param identifier null if a link would leave the text out
+     */
+    record Member(
+            String text,
+            @Nullable Identifier identifier,
+            Role role,
+            boolean isAlias,
+            long ts,
+            String part,
+            long line) {}
+
+    /** A row to send, and the part that it stems from. */
+    record Placed(String part, Row row) {}
+
+    final String tenant;
+    final String name;
+    private final GroupedRows.Terms terms;
+    private final Map<String, Member> byText = new HashMap<>();
+    private final Member first;
+    private boolean isTooLarge;
+    private @Nullable List<Member> sorted;
+
+    OldProfile(String tenant, String name, GroupedRows.Terms terms, Member first) {
+        this.tenant = tenant;
+        this.name = name;
+        this.terms = terms;
+        this.first = first;
+        add(first);
+    }
+
+    void add(Member member) {
+        isTooLarge |= byText.size() == PolicyChange.PROFILE_SIZE_MAX;
+        if (!isTooLarge) {
+            byText.merge(member.text, member, (one, other) -> other.ts > one.ts ? other : one);
+        }
+    }
+
+    /** The usable ones, strongest first. */
+    List<Member> members() {
+        if (sorted == null) {
+            sorted = new ArrayList<>(byText.values());
+            sorted.removeIf(member -> member.identifier == null);
+            sorted.sort(STRONGEST_FIRST);
+        }
+        return sorted;
+    }
+
+    /** Why it is not linked, or null. */
+    Row.@Nullable Unusable refusal() {
+        int logins = 0;
+        while (logins < members().size() && members().get(logins).role == Role.LOGIN) {
+            logins++;
+        }
+        if (isTooLarge) {
+            return refusal("several_people", "has over " + PolicyChange.PROFILE_SIZE_MAX + " identifiers");
+        }
+        if (logins > terms.loginsMax()) {
+            return refusal(
+                    "several_people",
+                    "has %d logins, such as %s and %s"
+                            .formatted(logins, members().get(0).text, members().get(1).text));
+        }
+        return members().isEmpty() || members().getFirst().isAlias
+                ? refusal("no_identifiers", "has no usable identifier")
+                : null;
+    }
+
+    /** Each link has the time of the row that it brings in, so that expiry treats that as the old system's last sighting. */
+    List<Placed> rows(@Nullable String alias, boolean isConfirmed) {
+        Row refusal = refusal();
+        if (refusal != null) {
+            return List.of(new Placed(first.part, refusal));
+        }
+        Member anchor = members().getFirst();
+        List<Member> others = new ArrayList<>(members().subList(1, members().size()));
+        long latest = Long.MIN_VALUE;
+        for (Member other : others) {
+            latest = Math.max(latest, other.ts);
+        }
+        List<Placed> rows = new ArrayList<>();
+        if (alias != null) {
+            rows.add(link(anchor, List.of(anchor.text, alias), isConfirmed));
+        } else if (anchor.ts > latest) {
+            rows.add(link(anchor, List.of(anchor.text), isConfirmed));
+        }
+        if (members().size() < byText.size()) {
+            // The cluster says why it leaves these out.
+            byText.values().stream()
+                    .filter(member -> member.identifier == null)
+                    .sorted(Comparator.comparing(Member::text))
+                    .forEach(others::add);
+        }
+        for (Member other : others) {
+            rows.add(link(other, List.of(anchor.text, other.text), isConfirmed));
+        }
+        return rows;
+    }
+
+    private Placed link(Member source, List<String> identifiers, boolean isConfirmed) {
+        var event = new Event("link", null, source.ts, identifiers, isConfirmed ? Boolean.TRUE : null);
+        return new Placed(source.part, new Row.Link(source.line, tenant, event, Map.of(), ""));
+    }
+
+    private Row.Unusable refusal(String code, String problem) {
+        return new Row.Unusable(first.line, code, "the group " + name + " " + problem + ", and is not linked");
+    }
+}

@@ -1,0 +1,169 @@
+package io.idgraph.connectors.file;
+
+import io.idgraph.client.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the cells of a table's row into one link among them. */
+final class RowMaker {
+    private final List<Column> columns;
+    private final Times times;
+    private final boolean isConfirmed;
+    private final Routing routing;
+    private final List<Integer> nameColumns;
+    private final List<Integer> tenantColumns = new ArrayList<>();
+    private final @Nullable IdentifierTable identifierTable;
+    private final int typeColumn;
+
+    RowMaker(Header header, TableOptions options, Routing routing) {
+        this.routing = routing;
+        columns = header.columns();
+        times = options.times();
+        isConfirmed = options.isConfirmed();
+        identifierTable = options.identifierTable();
+        List<String> names = columns.stream().map(Column::name).toList();
+        for (int i = 0; i < names.size(); i++) {
+            if (names.get(i).equalsIgnoreCase(routing.place())) {
+                tenantColumns.add(i);
+            }
+        }
+        nameColumns = KnownColumns.firstAndLastName(names);
+        typeColumn = identifierTable == null ? -1 : identifierTable.typeColumnIn(names);
+    }
+
+    /** Whether any row's cell in this column is looked at. */
+    boolean reads(int column) {
+        return decidesEvents(column) || columns.get(column).mayNameBrand() || nameColumns.contains(column);
+    }
+
+    /** The same, but not only by the checks. */
+    boolean decidesEvents(int column) {
+        return columns.get(column).type() != null
+                || columns.get(column).namesTenant()
+                || tenantColumns.contains(column)
+                || column == typeColumn;
+    }
+
+    /** Null for a row that is to be skipped. Cells may be missing only under the last columns, if those have no name. */
+    @Nullable
+    Row toRow(long line, List<String> cells) {
+        String givenType = typeColumn < 0 ? null : cells.get(typeColumn);
+        if (identifierTable != null && givenType != null && identifierTable.ignores(givenType)) {
+            return null;
+        }
+        List<String> tenants = new ArrayList<>(tenantColumns.size());
+        for (int column : tenantColumns) {
+            tenants.add(cells.get(column));
+        }
+        return routing.route(line, tenants, (route, brands) -> toRow(line, cells, route, brands));
+    }
+
+    private Row toRow(long line, List<String> cells, Routing.Route route, Map<String, String> brands) {
+        List<String> identifiers = new ArrayList<>();
+        long ts = 0;
+        for (int i = 0; i < Math.min(cells.size(), columns.size()); i++) {
+            Column column = columns.get(i);
+            String cell = cells.get(i);
+            if (column.namesTenant() && !cell.isEmpty() && !cell.equalsIgnoreCase(route.tenant())) {
+                return Row.Unusable.ofOtherTenant(line, column.name(), cell, route.tenant());
+            }
+            if (column.mayNameBrand() && !cell.isEmpty()) {
+                brands.put(column.name(), cell);
+            }
+            if (column.type() == null || SpreadsheetCells.isMissing(cell)) {
+                continue;
+            }
+            if (identifierTable != null && IdentifierTable.VALUE.equals(column.type())) {
+                int colon = typeColumn < 0 ? cell.indexOf(':') : -1;
+                String name = typeColumn < 0 ? cell.substring(0, Math.max(0, colon)) : cells.get(typeColumn);
+                if (identifierTable.ignores(name)) {
+                    continue;
+                }
+                column = identifierTable.columnOf(name);
+                cell = cell.substring(colon + 1);
+                if (column == null) {
+                    return new Row.Unusable(line, identifierTable.problemWithType(name));
+                }
+            }
+            String problem = problemWith(cell, column);
+            if (problem != null) {
+                return new Row.Unusable(line, "column " + (i + 1) + ": " + problem);
+            }
+            if (column.isTime()) {
+                OptionalLong millis = times.millis(cell);
+                if (millis.isEmpty()) {
+                    return unreadableTime(line, cell);
+                }
+                ts = millis.getAsLong();
+            } else {
+                add(column, cell, route.repairs(), identifiers);
+            }
+        }
+        if (columns.size() > 1 && SpreadsheetCells.isTotal(cells.getFirst()) && areTotals(identifiers)) {
+            return new Row.Unusable(line, "this is a row of totals");
+        }
+        if (identifiers.isEmpty()) {
+            return new Row.Unusable(line, "the row has no identifier");
+        }
+        var link = new Event("link", null, ts, identifiers, isConfirmed ? Boolean.TRUE : null);
+        return new Row.Link(line, route.named(), link, brands, fullNameIn(cells));
+    }
+
+    private static void add(Column column, String cell, Repairs repairs, List<String> identifiers) {
+        String type = Objects.requireNonNull(column.type());
+        List<String> values = column.isVerbatim() ? List.of(cell) : repairs.apply(type, cell);
+        for (int i = 0; i < values.size(); i++) {
+            identifiers.add(type + ":" + values.get(i));
+        }
+    }
+
+    private static Row unreadableTime(long line, String cell) {
+        return new Row.Unusable(
+                line,
+                "cannot read the time \"" + cell + "\"; use epoch milliseconds or ISO 8601,"
+                        + " or describe it as in --time-format 'dd/MM/yyyy HH:mm'."
+                        + " A zone is an offset or a name such as Europe/Berlin");
+    }
+
+    private String fullNameIn(List<String> cells) {
+        if (nameColumns.isEmpty()) {
+            return "";
+        }
+        String first = cells.get(nameColumns.getFirst());
+        String last = cells.get(nameColumns.getLast());
+        return SpreadsheetCells.isMissing(first) || SpreadsheetCells.isMissing(last) ? "" : first + " " + last;
+    }
+
+    /** A person named Total has something besides counts. */
+    private static boolean areTotals(List<String> identifiers) {
+        return identifiers.size() == 1
+                || (identifiers.size() > 1
+                        && identifiers.stream()
+                                .map(identifier -> identifier.substring(identifier.indexOf(':') + 1))
+                                .allMatch(value -> SpreadsheetCells.isTotal(value) || SpreadsheetCells.isCount(value)));
+    }
+
+    private static @Nullable String problemWith(String cell, Column column) {
+        if (TextFile.isGarbled(cell)) {
+            return TextFile.WRONG_ENCODING;
+        } else if (SpreadsheetCells.isRounded(cell)) {
+            return "a spreadsheet has rounded this number to " + cell + "; save the column as text";
+        } else if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
+            return "the cell runs over several lines; is there a stray quote?";
+        } else if (!column.isVerbatim() && !column.isTime() && SpreadsheetCells.isDate(cell)) {
+            return "a spreadsheet seems to have made the date " + cell + " of this value; save the column as text,"
+                    + " or keep such values with --accept '" + column.name() + "'";
+        } else if (!column.isVerbatim()
+                && !column.isTime()
+                && !"phone".equals(column.type())
+                && SpreadsheetCells.isGrouped(cell)) {
+            return cell + " is formatted as a number with thousands separators; save the column as text,"
+                    + " or keep such values with --accept '" + column.name() + "'";
+        }
+        return null;
+    }
+}

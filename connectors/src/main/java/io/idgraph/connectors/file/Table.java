@@ -1,0 +1,13 @@
+package io.idgraph.connectors.file;
+
+/** All the rows of an import, which can be read several times. */
+public interface Table extends Rows {
+    void rewind();
+
+    /** The {@link Part#name} of the row that was read last. */
+    String partName();
+
+    /** About how much has been read since the last rewind, from 0 to 1. */
+    @Override
+    double fractionRead();
+}

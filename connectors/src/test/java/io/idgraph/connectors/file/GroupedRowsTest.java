@@ -1,0 +1,137 @@
+package io.idgraph.connectors.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.client.EventFormat;
+import io.idgraph.graph.identifier.Normalisation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GroupedRowsTest {
+    @TempDir
+    private Path directory;
+
+    private String header = "id,type,value";
+    private String typeColumn = "type";
+    private String alias;
+    private ColumnChoice choice = ColumnChoice.KNOWN;
+    private List<String> objections = List.of();
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "g1,cookie,c/g1,email,b@x.org/g1,Email,A@x.org | email:a@x.org email:b@x.org/email:a@x.org cookie:c",
+                "g1,phone,(415) 555-2671/g1,Loyalty Card,7     | loyalty_card:7 phone:+14155552671",
+                "g1,anonymous_id,c/g1,user_id,u/g1,user_id,u   | login:u cookie:c",
+                "g1,login,guest/g1,login,u/g1,login,NULL       | login:u/login:u login:NULL/login:u login:guest",
+                "g1,legacy,a/g1,cookie,c                       | cookie:c legacy:a",
+                "g1,cookie,c                                   | cookie:c",
+                "g1,login,u/g1,cookie,c/g1,login,v             | 2 several_people",
+                "g1,login,null                                 | 2 no_identifiers",
+                "null,login,u/,login,v/g1,,w/g1,a.b,x/g1,login,| 2 bad_row/3 bad_row/4 bad_row/5 bad_row/6 bad_row",
+            })
+    void linksEachGroupThroughItsStrongest(String rows, String links) throws IOException {
+        assertThat(read(List.of(rows.split("/")))).containsExactly(links.split("/"));
+    }
+
+    @Test
+    void eachLinkHasTheTimeOfItsRow() throws IOException {
+        header = "ts,value,id";
+        typeColumn = null;
+        alias = "legacy";
+
+        assertThat(read(List.of("1700000000001,cookie:c:1,7", "1700000000003,login:u,7", "1700000000002,cookie:c:1,7")))
+                .containsExactly("login:u legacy:7 @1700000000003", "login:u cookie:c:1 @1700000000002");
+    }
+
+    @Test
+    void theOrderOfTheRowsChangesNothing() throws IOException {
+        List<String> rows = new ArrayList<>();
+        IntStream.range(0, 3_000).forEach(i -> rows.add("g" + i / 3 + (i % 3 == 0 ? ",login,u" : ",cookie,c") + i));
+        List<String> inOrder = read(rows);
+
+        Collections.shuffle(rows, new Random(1));
+
+        assertThat(read(rows)).isEqualTo(inOrder).hasSize(2_000).contains("login:u2997 cookie:c2999");
+    }
+
+    @Test
+    void theOptionsForColumnsTakeTypes() throws IOException {
+        List<String> rows = List.of("g1,user_id,7", "g1,customer_id,8", "g1,country,US");
+        assertThatThrownBy(() -> read(rows)).hasMessageContaining("\"customer_id\", \"user_id\" could be the login");
+
+        choice = new ColumnChoice(Map.of("customer_id", "crm_id"), Set.of(), Set.of("country"), Set.of());
+        assertThat(read(rows)).containsExactly("login:7 crm_id:8");
+
+        choice = new ColumnChoice(Map.of(), Set.of(), Set.of("contry"), Set.of());
+        assertThatThrownBy(() -> read(rows)).hasMessageContaining("no column or type is named \"contry\"");
+    }
+
+    @Test
+    void theChecksTakeAGroupForAPerson() throws IOException {
+        read(IntStream.range(0, 30).mapToObj(i -> "g1,email,e" + i + "@x.org").toList());
+        assertThat(objections).isEmpty();
+
+        read(List.of("g1,country,US", "g2,country,US"));
+        assertThat(objections).singleElement().asString().contains("The type \"country\"", "different group");
+
+        read(IntStream.range(0, 5)
+                .mapToObj(i -> "g" + i + ",device,Gigaset-GS5")
+                .toList());
+        assertThat(objections).singleElement().asString().contains("Gigaset-GS5");
+
+        read(IntStream.range(0, 9)
+                .mapToObj(i -> "71234567890123" + i + "000,cookie,c" + i)
+                .toList());
+        assertThat(objections).singleElement().asString().contains("rounded the IDs in \"id\"");
+    }
+
+    @Test
+    void aTableThatBreaksOffGivesNoGroup() {
+        assertThatThrownBy(() -> read(List.of("g1,login,u", "g1,login,\"v"))).isInstanceOf(BadFileException.class);
+    }
+
+    private List<String> read(List<String> lines) throws IOException {
+        Path file = Files.writeString(directory.resolve("old.csv"), header + "\n" + String.join("\n", lines) + "\n");
+        var layout = new IdentifierTable("id", typeColumn, "value", choice);
+        var options = new TableOptions(null, choice, TableOptions.DEFAULT.times(), false, layout);
+        var terms = new GroupedRows.Terms(new Normalisation("US", true), 1, List.of("legacy"));
+        List<String> links = new ArrayList<>();
+        try (var rows = new PartRows(new Formats(
+                        UTF_8, options, EventFormat.NATIVE, null, null, _ -> Targets.SHOP, Set.of(), _ -> {}));
+                var groups = new GroupedRows(new ExternalSort(1_000), _ -> terms, alias, false);
+                var sightings = new Sightings()) {
+            rows.include(file.toString());
+            groups.include(rows);
+            layout.describeTypes();
+            rows.rewind();
+            objections = FileCheck.run(
+                    List.of(new AllChecks("shop", layout, sightings, null, () -> true, false, () -> {})), rows);
+            for (Row row = groups.next(); row != null; row = groups.next()) {
+                links.add(
+                        row instanceof Row.Link link
+                                ? String.join(" ", link.identifiers())
+                                        + (link.event().ts() == 0
+                                                ? ""
+                                                : " @" + link.event().ts())
+                                : row.line() + " " + ((Row.Unusable) row).code());
+            }
+        }
+        return links;
+    }
+}
