@@ -1,6 +1,6 @@
 package io.idgraph.testkit.field;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonParser;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.LookupOptions;
 import io.idgraph.client.Profile;
@@ -10,6 +10,7 @@ import io.idgraph.testkit.field.Tally.Wait;
 import io.idgraph.testkit.history.Promise;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.http.AsyncApi;
+import io.idgraph.testkit.http.Json;
 import io.idgraph.testkit.http.Request;
 import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.traffic.Visit;
@@ -123,14 +124,7 @@ final class LookupSender {
 
     private void answered(Lookup lookup, Response response, URI node) {
         if (response.isAnswer()) {
-            JsonNode json = response.json();
-            accept(
-                    lookup,
-                    new Answer(
-                            json.path("as_of").asLong(),
-                            json.path("version").asLong(),
-                            json.path("size").asInt()),
-                    node);
+            accept(lookup, answerIn(response), node);
         } else if (!response.asksForRetry()) {
             throw new UncheckedIOException(new IOException("a lookup was answered " + response));
         } else {
@@ -141,6 +135,27 @@ final class LookupSender {
                 timetable.later(RETRY_PAUSE.toNanos(), () -> send(lookup, false));
             }
         }
+    }
+
+    private static Answer answerIn(Response response) {
+        long asOf = 0;
+        long version = 0;
+        int size = 0;
+        try (JsonParser json = Json.tokens(response.body())) {
+            json.nextToken();
+            for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
+                json.nextToken();
+                switch (field) {
+                    case "as_of" -> asOf = json.getLongValue();
+                    case "version" -> version = json.getLongValue();
+                    case "size" -> size = json.getIntValue();
+                    default -> json.skipChildren();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Answer(asOf, version, size);
     }
 
     private void accept(Lookup lookup, Answer answer, @Nullable URI node) {

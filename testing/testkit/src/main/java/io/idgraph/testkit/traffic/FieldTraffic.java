@@ -122,7 +122,7 @@ public final class FieldTraffic {
         Visit visit = visits.get(slot);
         if (visit == null || (mix != Mix.REAL && eventDice.nextInt(EVENTS_PER_VISIT) == 0) || visit.isOver()) {
             visit = newVisit(visit == null);
-            visits.set(slot, visit);
+            visits.setRelease(slot, visit);
         }
         return visit;
     }

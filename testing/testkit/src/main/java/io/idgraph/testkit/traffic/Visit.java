@@ -102,15 +102,17 @@ public final class Visit {
     }
 
     /** Only one thread may call this. */
-    @SuppressWarnings("NonAtomicVolatileUpdate")
     public void applied(long position, Step step) {
         if (step == Step.UNLINK) {
             unlinkedAt = position;
             return;
         }
-        savedAt = Math.min(savedAt, position);
-        if (step != Step.ANONYMOUS && kind != Kind.HAS_GUEST) {
-            linkedAt = Math.min(linkedAt, position);
+        // Nine events in ten change nothing, and each volatile write would stall the driver on a cache miss.
+        if (position < savedAt) {
+            savedAt = position;
+        }
+        if (step != Step.ANONYMOUS && kind != Kind.HAS_GUEST && position < linkedAt) {
+            linkedAt = position;
         }
     }
 
@@ -124,7 +126,9 @@ public final class Visit {
         if (linksSoFar < 0) {
             return Step.ANONYMOUS;
         }
-        isRetracted = kind == Kind.RETRACTED && linksSoFar == LINKS_BEFORE_CHANGE;
+        if (kind == Kind.RETRACTED && linksSoFar == LINKS_BEFORE_CHANGE) {
+            isRetracted = true;
+        }
         return switch (kind) {
             case UNKNOWN, ANONYMOUS -> Step.ANONYMOUS;
             case SIGNS_IN -> Step.LOGIN;
