@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
@@ -8,7 +9,6 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.rules.LookAhead;
 import io.idgraph.graph.rules.Rules;
@@ -115,18 +115,30 @@ class RepeatPropertiesTest extends EpochFixture {
         assertThat(spread.knownRepeats).isEqualTo(known);
     }
 
-    /** Under the fifth edition that confirms the pair, which ends the introduction's doubt. */
     @ParameterizedTest
     @MethodSource("seeds")
-    void aRepeatOnALaterDayStillComesToTheRules(int seed) {
-        begin(seed, PolicyChange.NONE.withWeakJoins(WeakJoins.FIRST).under(Edition.FIFTH));
-        send(LocalTenant.link(START, LOGIN, "email:ada@example.com"));
-        send(crowdAround(LocalTenant.link(START, LOGIN)).subList(0, 25));
+    void anAnswerIsNotRememberedIfItsMembersHaveOtherNumbersByThen(int seed) {
+        begin(seed, PolicyChange.NONE);
+        send(LocalTenant.link(START, LOGIN, "cookie:older"), LocalTenant.link(START, LOGIN, COOKIE));
+        overlapping = true;
 
-        for (long ts : List.of(START + 1, START + 2, START + 3, START + DAY)) {
-            send(LocalTenant.link(ts, LOGIN, "email:ada@example.com"));
-        }
-        send(LocalTenant.flagged(Flags.CONFIRMED, START + DAY, LOGIN, "email:ada@example.com"));
+        send(event(Op.UNLINK, START, LOGIN, "cookie:older"), LocalTenant.link(START + 1, LOGIN, COOKIE));
+        send(LocalTenant.link(START + 2, LOGIN, COOKIE));
+
+        assertThat(cached.seen(COOKIE)).isEqualTo(START + 2);
+    }
+
+    /** Either may confirm the pair, which only its slice can tell. */
+    @Test
+    void aConfirmedLinkAndOneOfALaterDayAreAskedAbout() {
+        begin(1, PolicyChange.NONE.under(Edition.FIFTH));
+        IntStream.range(0, 3).forEach(i -> send(LocalTenant.link(START + i, LOGIN, COOKIE)));
+        assertThat(spread.knownRepeats).isOne();
+
+        send(LocalTenant.link(START + DAY, LOGIN, COOKIE));
+        send(LocalTenant.flagged(Flags.CONFIRMED, START + DAY, LOGIN, COOKIE));
+
+        assertThat(spread.knownRepeats).isOne();
     }
 
     @AfterEach
