@@ -93,12 +93,22 @@ record LookupCalls(Tenants tenants, LongParses longParses, TableReads tables) {
                 .parse(call, length, () -> LookupRequest.parse(bytes, length, tenant.normaliser()))
                 .thenCompose(asked -> {
                     long atLeast = asked.atLeast().orElse(IdentityService.LATEST);
-                    return resolve(call, tenant, LookupRequest.valid(asked.identifiers()), asked.filter(), atLeast)
-                            .thenApply(found -> asked.spellings() != null
-                                    ? Pick.among(asked.identifiers(), asked.spellings(), found)
-                                            .toResponse()
-                                    : LookupResults.of(asked.identifiers(), found, asked.members()));
+                    List<Identifier> valid = LookupRequest.valid(asked.identifiers());
+                    List<String> spellings = asked.spellings();
+                    CompletableFuture<Resolution> resolved = resolve(call, tenant, valid, asked.filter(), atLeast);
+                    return spellings == null
+                            ? resolved.thenApply(found -> LookupResults.of(asked.identifiers(), found, asked.members()))
+                            : resolved.thenCompose(found -> aliasTypes(call, valid)
+                                    .thenApply(aliases -> Pick.among(asked.identifiers(), spellings, aliases, found)
+                                            .toResponse()));
                 });
+    }
+
+    private CompletableFuture<List<String>> aliasTypes(Call call, List<Identifier> toPickFrom) {
+        return Pick.needsAliasTypes(toPickFrom)
+                ? tenants.onLoop(call, IdentityService::describe)
+                        .thenApply(info -> info.policy().aliasTypes())
+                : CompletableFuture.completedFuture(List.of());
     }
 
     private CompletableFuture<Response> resolveMixed(Call call) {

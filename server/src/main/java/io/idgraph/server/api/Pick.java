@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 record Pick(
         long asOf, @Nullable ProfileView profile, @Nullable String matched, boolean conflict) {
     /** {@code found} has a profile or null for each identifier asked that is not null. Those that are null count for nothing. */
-    static Pick among(List<@Nullable Identifier> asked, List<String> spellings, Resolution found) {
+    static Pick among(
+            List<@Nullable Identifier> asked, List<String> spellings, List<String> aliasTypes, Resolution found) {
         Iterator<@Nullable ProfileView> profiles = found.profiles().iterator();
         Set<String> ids = new HashSet<>();
         Role strongest = null;
@@ -36,7 +37,7 @@ record Pick(
             if (profile != null) {
                 ids.add(profile.id());
             }
-            Role role = Role.of(identifier.packed(), 0);
+            Role role = aliasTypes.contains(identifier.type()) ? Role.ALIAS : Role.of(identifier.packed(), 0);
             if (strongest == null || role.ownsBefore(strongest) || (picked == null && !strongest.ownsBefore(role))) {
                 strongest = role;
                 picked = profile;
@@ -44,6 +45,12 @@ record Pick(
             }
         }
         return new Pick(found.asOf(), picked, matched, ids.size() > 1);
+    }
+
+    /** Whether it matters which types are aliases, which only the tenant's home knows. */
+    static boolean needsAliasTypes(List<Identifier> asked) {
+        List<Role> roles = asked.stream().map(each -> Role.of(each.packed(), 0)).toList();
+        return roles.size() > 1 && roles.contains(Role.OWN_TYPE) && !roles.contains(Role.LOGIN);
     }
 
     Response toResponse() {

@@ -70,6 +70,17 @@ class AliasCallsTest {
     }
 
     @Test
+    void aPickTakesAnAliasLast() {
+        tenant = cluster.newTenant("{alias_types:['legacy']}");
+        link("'login:ann','legacy:b200'");
+        link("'cookie:c1'");
+
+        assertThat(picked("'legacy:b200','email:new@example.com'")).isNull();
+        assertThat(picked("'legacy:unknown','cookie:c1'")).isEqualTo("cookie:c1");
+        assertThat(picked("'legacy:unknown','legacy:b200'")).isEqualTo("legacy:b200");
+    }
+
+    @Test
     void noOtherKindOfTypeMayBeOne() {
         tenant = cluster.newTenant("{weak_types:['address']}");
 
@@ -93,6 +104,13 @@ class AliasCallsTest {
         return admin.post(tenant + "/events?profiles=true", "[{ts:0, identifiers:[" + identifiers + "]}]")
                 .ok()
                 .at("/results/0");
+    }
+
+    private String picked(String identifiers) {
+        return admin.post(tenant + "/resolve", "{pick:'strongest', identifiers:[" + identifiers + "]}")
+                .ok()
+                .get("matched")
+                .textValue();
     }
 
     private String profileOf(String identifier) {

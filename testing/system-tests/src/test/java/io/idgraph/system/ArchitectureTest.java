@@ -67,7 +67,7 @@ class ArchitectureTest {
         "node,        wire platform replication graph rpc control cluster backup",
         "server,      wire platform replication graph rpc control cluster backup node",
         "client,      ''",
-        "connectors,  graph client",
+        "connectors,  wire graph client",
         "testkit,     client",
         "cli,         platform replication graph control cluster backup node server client connectors testkit",
         "checks,      cli testkit"
