@@ -82,7 +82,7 @@ public final class Door {
 
     private record Waiter(long bytes, long until, CompletableFuture<Ticket> ticket) {}
 
-    private record Withheld(Ticket ticket, long bytes, long until) {}
+    private record Withheld(Ticket ticket, long bytes, boolean wasSaved, long until) {}
 
     private static final class Line {
         final Sender sender;
@@ -185,12 +185,12 @@ public final class Door {
         long own = bytesByTenant.getOrDefault(tenant, 0L);
         long ofOthers = heldBytes - unsortedBytes - own;
         return ofOthers > 0
-                && own > 2 * (credit - heldBytes)
+                && own > 2 * (credit - Math.max(own, inStepBytes))
                 && (own > Math.max(ofOthers, credit / 4) || (own > 0 && inSharedRequests.leadsBy(tenant, credit / 2)));
     }
 
     private long lateMillis() {
-        return latency.plus(ShardCredit.SHARED_PATIENCE_MILLIS);
+        return saved.meanMillis() + ShardCredit.SHARED_PATIENCE_MILLIS;
     }
 
     private Ticket admit(Line line, long bytes, long now) {
@@ -210,7 +210,7 @@ public final class Door {
             long now = clock.getAsLong();
             while (!withheld.isEmpty() && withheld.element().until <= now) {
                 Withheld due = withheld.remove();
-                due.ticket.giveBack(due.bytes, true);
+                due.ticket.giveBack(due.bytes, due.wasSaved);
             }
             for (int passedOver = 0; passedOver < ring.size() && hasRoom(now); ) {
                 Line next = ring.getFirst();
@@ -374,16 +374,23 @@ public final class Door {
                 unendedBytes -= endedBytes;
                 unendedEvents -= Math.min(events, unendedEvents);
                 if (isSaved) {
-                    saved.add(endedBytes, now);
+                    saved.add(endedBytes, now - admittedAt, now);
                     latency.add(now - admittedAt, !ring.isEmpty() && creditAt(now) > bounds.least(), now);
                 }
-                if (withheldMillis > 0) {
-                    withheld.add(new Withheld(this, endedBytes, now + Math.min(withheldMillis, Debt.FREE_MILLIS)));
+                // Parsing and refusing an event takes about a quarter of the CPU of saving it.
+                long millis = failure == Failure.OVERLOADED ? saved.meanMillis() / 4 : withheldMillis;
+                if (millis > 0) {
+                    withheld.add(new Withheld(this, endedBytes, isSaved, now + Math.min(millis, Debt.FREE_MILLIS)));
                     watch();
                 } else {
                     giveBack(endedBytes, isSaved);
                 }
             });
+        }
+
+        /** For events that are left out before any shard is asked, for their tenant's share or quota. */
+        public void dropped(int events) {
+            ended(events, Failure.OVER_QUOTA, 0);
         }
 
         /** For writes that go on if a short {@code timeout} ends their request. */

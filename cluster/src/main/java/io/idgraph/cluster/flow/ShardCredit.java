@@ -19,7 +19,7 @@ import java.util.function.LongSupplier;
  * gets the least. A tenant may then hold no more than it leaves free, so the busiest are handed back first.
  */
 public final class ShardCredit {
-    /** How much later than others a part may be if other tenants' events wait with it. */
+    /** How much later than the mean a part may be if other tenants' events wait with it. */
     public static final long SHARED_PATIENCE_MILLIS = 400;
 
     /** The same for a part that delays only its own tenant. An election takes less. */
@@ -33,8 +33,11 @@ public final class ShardCredit {
 
     private static final int URGENT_BYTES_MAX = 64 << 10;
 
+    /** Otherwise a late shard would take a whole burst each time that its calls have ended, and shut the door with it. */
+    private static final long LATE_LASTS_MILLIS = 1_000;
+
     private final LongSupplier clock;
-    private final BaseLatency latency = new BaseLatency();
+    private final Throughput ofAllShards = new Throughput();
     private final Int2ObjectMap<Account> accounts = new Int2ObjectOpenHashMap<>();
 
     /** When the newest call that any shard has answered was sent. */
@@ -53,6 +56,11 @@ public final class ShardCredit {
         final Int2ObjectMap<Term> slowed = new Int2ObjectOpenHashMap<>(0);
 
         long withheldMillis;
+
+        // Of the last call that ended late.
+        long lateByMillis;
+        long lateUntil;
+
         long bytes;
         long newestAnswered = Long.MIN_VALUE / 2;
 
@@ -85,7 +93,7 @@ public final class ShardCredit {
     public boolean isShort(int shard, long patienceMillis) {
         Account account = accounts.get(shard);
         return account != null
-                && (hasOvertakenCall(account, patienceMillis)
+                && (isLate(account, patienceMillis)
                         || account.withheldMillis > Debt.FREE_MILLIS
                         || !account.slowed.isEmpty());
     }
@@ -94,16 +102,16 @@ public final class ShardCredit {
     public boolean admits(int shard, int tenant, long patienceMillis) {
         Account account = accounts.get(shard);
         boolean isInDebt = account != null && account.withheldMillisOf(tenant) > Debt.FREE_MILLIS;
-        if (account == null || !(isInDebt || hasOvertakenCall(account, patienceMillis))) {
+        if (account == null || !(isInDebt || isLate(account, patienceMillis))) {
             return true;
         }
         long now = clock.getAsLong();
         takeBackWithheld(account, now);
-        long provenBytes = isInDebt ? 0 : account.saved.bytesIn(latency.plus(patienceMillis), now);
+        long provenBytes = isInDebt ? 0 : account.saved.bytesIn(ofAllShards.meanMillis() + patienceMillis, now);
         long credit = 2 * Math.max(BYTES_MIN, provenBytes);
         long own = account.bytesByTenant.get(tenant);
         return own < credit - account.bytes
-                || (own <= QUIET_BYTES && !isOvertaken(account.newestAnswered, patienceMillis));
+                || (own <= QUIET_BYTES && lateByMillis(account.newestAnswered) <= patienceMillis);
     }
 
     /** For one call, whose parts must each be added and then ended. */
@@ -134,13 +142,14 @@ public final class ShardCredit {
         return accounts.values().stream().mapToLong(account -> account.bytes).sum();
     }
 
-    private boolean hasOvertakenCall(Account account, long patienceMillis) {
-        return !account.open.isEmpty() && isOvertaken(account.open.getFirst().sentAt, patienceMillis);
+    private boolean isLate(Account account, long patienceMillis) {
+        return (account.lateByMillis > patienceMillis && clock.getAsLong() < account.lateUntil)
+                || (!account.open.isEmpty() && lateByMillis(account.open.getFirst().sentAt) > patienceMillis);
     }
 
     /** Time alone proves nothing: if all shards are slow, it is for the door to make the senders wait. */
-    private boolean isOvertaken(long sentAt, long patienceMillis) {
-        return sentAt < newestAnswered - latency.plus(patienceMillis);
+    private long lateByMillis(long sentAt) {
+        return newestAnswered - sentAt - ofAllShards.meanMillis();
     }
 
     private static void takeBackWithheld(Account account, long now) {
@@ -185,13 +194,17 @@ public final class ShardCredit {
             }
             if (--openParts == 0) {
                 account.open.remove(this);
+                if (lateByMillis(sentAt) > SHARED_PATIENCE_MILLIS) {
+                    account.lateByMillis = lateByMillis(sentAt);
+                    account.lateUntil = clock.getAsLong() + LATE_LASTS_MILLIS;
+                }
             }
         }
 
         private void noteSaved(long bytes) {
             long now = clock.getAsLong();
-            account.saved.add(bytes, now);
-            latency.add(now - sentAt, false, now);
+            account.saved.add(bytes, now - sentAt, now);
+            ofAllShards.add(bytes, now - sentAt, now);
             account.newestAnswered = Math.max(account.newestAnswered, sentAt);
             newestAnswered = Math.max(newestAnswered, sentAt);
         }

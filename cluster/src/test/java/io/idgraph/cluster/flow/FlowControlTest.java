@@ -45,7 +45,7 @@ class FlowControlTest {
         model.offer(5 * rate, 10).run(10);
         Counts flood = model.offer(5 * rate, 10).run(10);
         assertThat(flood.savedRequests()).isGreaterThanOrEqualTo(rate * 10 * 95 / 100);
-        assertThat(flood.parsed).isLessThanOrEqualTo(rate * 10 * 105 / 100);
+        assertThat(flood.parsedRequests()).isLessThanOrEqualTo(rate * 10 * 105 / 100);
         assertThat(flood.handedBack()).isZero();
         assertThat(flood.longestInCluster).isLessThan(Math.max(700, 25_000 / rate));
 
@@ -110,9 +110,50 @@ class FlowControlTest {
     void norIfTheyHoldAllTheCreditBeforeAnyOtherIsAsked() {
         model.delayMillis[0] = TIME_LIMIT_MILLIS;
         model.offer(COLLECTOR, 22, 1, () -> eventsWith(0, EVENTS)).run(1);
-        Counts others =
-                model.offer(COLLECTOR, 30, 2, () -> eventsWith(1, EVENTS)).run(3);
-        assertThat(others.saved[1]).isEqualTo(60L * EVENTS);
+        Counts others = model.offer(
+                        COLLECTOR,
+                        30,
+                        2,
+                        () -> IntStream.range(0, TENANTS)
+                                .map(tenant -> tenant % SHARDS == 0 ? 0 : 60)
+                                .toArray())
+                .run(3);
+        assertThat(others.savedRequests()).isEqualTo(60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 35, 90})
+    void aBackedUpShardWhoseEventsAreSentAgainDelaysNoOthers(int rate) {
+        model.requestsPerSecond = 1_000;
+        Arrays.fill(model.delayMillis, 120);
+        model.offer(rate, 3).run(3);
+        model.delayMillis[0] = 3_000;
+        model.resends = 13;
+        Counts trouble = model.offer(rate, 30).run(30);
+        assertThat(trouble.refused).isZero();
+        assertThat(trouble.longestAtDoor(COLLECTOR)).isLessThan(100);
+        assertThat(trouble.savedRequests() * SHARDS).isGreaterThan((SHARDS - 1L) * rate * 29);
+    }
+
+    @Test
+    void butWhatItHandsBackHoldsCreditForLongerTheBusierTheOthersAre() {
+        Arrays.fill(model.delayMillis, 400);
+        model.offer(10, 2).run(3);
+        Door.Ticket ticket = door.enterAhead(COLLECTOR, MIB);
+        ticket.sending(2);
+        ticket.dropped(1);
+        ticket.ended(1, Failure.OVERLOADED, 0);
+        model.after(90, () -> assertThat(door.heldBytes()).isEqualTo(MIB / 2));
+        model.after(130, () -> assertThat(door.heldBytes()).isZero());
+        model.run(1);
+    }
+
+    @Test
+    void shardsThatAreAllSlowInTheirOwnMeasureAreNotLate() {
+        Arrays.setAll(model.delayMillis, shard -> 200 + 120L * shard);
+        model.requestsPerSecond = 500;
+        model.offer(60, 5).run(5);
+        assertThat(model.offer(60, 10).run(10).handedBack()).isZero();
     }
 
     @Test
@@ -173,7 +214,7 @@ class FlowControlTest {
         Arrays.fill(model.grants, Grant.FOLLOWERS_BEHIND);
         model.offer(200, 6).run(6);
         Counts slowed = model.offer(200, 2).run(2);
-        assertThat(slowed.parsed / 2).isBetween(30, 100);
+        assertThat(slowed.parsedRequests() / 2).isBetween(30L, 100L);
         assertThat(slowed.handedBack()).isZero();
 
         Arrays.fill(model.grants, Grant.AT_ONCE);

@@ -39,6 +39,9 @@ final class FlowModel {
     /** What the cluster can save, in requests of {@link #EVENTS}. */
     double requestsPerSecond = 50;
 
+    /** How often a sender sends again what a shard has handed back. */
+    int resends;
+
     /** Since the last {@link #run} began. */
     Counts counts = new Counts();
 
@@ -53,10 +56,14 @@ final class FlowModel {
         final long[] saved = new long[TENANTS];
         final long[] handedBack = new long[TENANTS];
         final Map<String, Long> longestAtDoor = new HashMap<>();
-        int parsed;
+        long parsedEvents;
         int refused;
         long longestInCluster;
         long mostHeld;
+
+        long parsedRequests() {
+            return parsedEvents / EVENTS;
+        }
 
         long savedRequests() {
             return Arrays.stream(saved).sum() / EVENTS;
@@ -96,7 +103,7 @@ final class FlowModel {
     /** The requests come at random times of the next seconds, and each gives its events by tenant. */
     FlowModel offer(Door.Sender sender, int perSecond, int seconds, Supplier<int[]> request) {
         for (int i = 0; i < perSecond * seconds; i++) {
-            after(1 + (long) (1_000 * (i + random.nextDouble()) / perSecond), () -> arrive(sender, request.get()));
+            after(1 + (long) (1_000 * (i + random.nextDouble()) / perSecond), () -> arrive(sender, request.get(), 0));
         }
         return this;
     }
@@ -127,21 +134,21 @@ final class FlowModel {
         }
     }
 
-    private void arrive(Door.Sender sender, int[] events) {
+    private void arrive(Door.Sender sender, int[] events, int attempt) {
         long arrivedAt = now;
         long bytes = (long) BYTES_PER_EVENT * Arrays.stream(events).sum();
         var _ = door.enter(sender, bytes, TIME_LIMIT_MILLIS / 2).whenComplete((ticket, late) -> {
             counts.longestAtDoor.merge(sender.account(), now - arrivedAt, Math::max);
             if (late == null) {
-                after(1, () -> send(sender, ticket, events));
+                after(1, () -> send(sender, ticket, events, attempt));
             } else {
                 counts.refused++;
             }
         });
     }
 
-    private void send(Door.Sender sender, Door.Ticket ticket, int[] events) {
-        counts.parsed++;
+    private void send(Door.Sender sender, Door.Ticket ticket, int[] events, int attempt) {
+        counts.parsedEvents += Arrays.stream(events).sum();
         ticket.sending(Arrays.stream(events).sum());
         int largest = IntStream.range(0, TENANTS)
                 .boxed()
@@ -149,18 +156,26 @@ final class FlowModel {
                 .orElseThrow();
         boolean isLargestAdmitted = ticket.admitsLargestPart("t" + largest, events[largest]);
         long patience = sender.tenant() == null ? ShardCredit.SHARED_PATIENCE_MILLIS : ShardCredit.OWN_PATIENCE_MILLIS;
+        int[] again = new int[TENANTS];
         for (int tenant = 0; tenant < TENANTS; tenant++) {
             Runnable atEnd = tenant == largest ? ticket::largestPartEnded : () -> {};
             if (events[tenant] == 0) {
                 continue;
             }
-            if ((tenant != largest || isLargestAdmitted) && credit.admits(tenant % SHARDS, tenant, patience)) {
+            if (tenant == largest && !isLargestAdmitted) {
+                counts.handedBack[tenant] += events[tenant];
+                ticket.dropped(events[tenant]);
+            } else if (credit.admits(tenant % SHARDS, tenant, patience)) {
                 sendPart(ticket, tenant, events[tenant], atEnd);
             } else {
                 counts.handedBack[tenant] += events[tenant];
+                again[tenant] = events[tenant];
                 atEnd.run();
                 ticket.ended(events[tenant], Failure.OVERLOADED, 0);
             }
+        }
+        if (attempt < resends && Arrays.stream(again).sum() > 0) {
+            after(Math.min(1_000, 50L << attempt), () -> arrive(sender, again, attempt + 1));
         }
     }
 

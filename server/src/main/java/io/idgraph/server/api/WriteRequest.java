@@ -172,7 +172,7 @@ final class WriteRequest {
         List<ShardWrite> writes = new ArrayList<>(screened.size());
         for (ShardWrite write : screened) {
             if (write.done().isDone()) {
-                ticket.ended(write.eventCount(0), Failure.OVERLOADED, 0);
+                ticket.dropped(write.eventCount(0));
                 stopBehind(write.tenant(0).name(), false, write.failure(0));
             } else {
                 writes.add(write);

@@ -16,7 +16,6 @@ import io.idgraph.node.NodeSettings;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
-import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.HttpLimits;
@@ -133,7 +132,7 @@ final class MeteredCluster {
             if (!ticket.admitsLargestPart(
                     largest.tenant().name(), largest.events().count())) {
                 unsaved.add(largest);
-                ticket.ended(largest.events().count(), Failure.OVERLOADED, 0);
+                ticket.dropped(largest.events().count());
             }
             parts.stream()
                     .filter(part -> !unsaved.contains(part))
