@@ -62,6 +62,12 @@
     </dependency>
     <dependency>
       <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
       <artifactId>idgraph-client</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -256,6 +256,9 @@ class CallFuzzTest {
                         .bool(true)
                         .bool(true)
                         .blob(new byte[] {0, 1, 0, 1, 'A'}));
+        add(
+                Method.CLAIM_VIEWS,
+                home.writeTo(new ByteWriter().varint(1)).zigzag(-1).varint(1).i64(7));
         add(Method.PUBLISH, home.writeTo(new ByteWriter().varint(1)).zigzag(-1));
         // A tenant of their own, since one that is set aside would turn the other calls away unread.
         var spare = new TenantRef(900, 7);

@@ -110,6 +110,19 @@ class LookupTest {
     }
 
     @Test
+    void aSlowDeliveryHoldsUpNoLookupThatDidNotAskForIt() {
+        Undelivered epoch = writeWithoutDelivery();
+
+        cluster.world.runFor(2_200);
+
+        for (int person = 0; person < 20; person++) {
+            var lookup = lookUp(epoch.follower, epoch.tenant, "login:" + person, 0);
+            assertThat(lookup).isCompleted();
+            assertThat(lookup.resultNow().asOf()).isLessThan(epoch.position);
+        }
+    }
+
+    @Test
     void thoseThatFindTheirSliceBehindShareOneQuestion() {
         Undelivered epoch = writeWithoutDelivery();
         List<Method> asked = questionsFrom(epoch.follower, epoch.home, true);

@@ -61,6 +61,26 @@ class ReadBarrierTest {
         assertThat(cluster.world.await(lookUp(1), TestCluster.CALL_MILLIS)).isEqualTo(NO_ANSWER);
     }
 
+    /** Only surveys reach it, so it does not hear that it has a successor. */
+    @ParameterizedTest
+    @CsvSource({"1", "4"})
+    void norDoesOneThatWasDeposedWhileItStoodStill(int partitions) {
+        start(3, partitions);
+        cluster.world
+                .network()
+                .setFilter(sent -> !sent.to().equals(leader)
+                        || (sent.lane() == Network.Lane.REPLICATION
+                                && Envelope.decode(sent.bytes()).message() instanceof Message.Terms));
+        cluster.world.machine(leader).pause();
+        cluster.world.runFor(5_000);
+        cluster.write(leader.equals("n0") ? "n1" : "n0", tenant, link(2, PERSON, "cookie:b"));
+
+        CompletableFuture<Long> position = lookUp(1);
+        cluster.world.machine(leader).resume();
+
+        assertThat(cluster.world.await(position, TestCluster.CALL_MILLIS)).isEqualTo(NO_ANSWER);
+    }
+
     /** A follower may run a committed batch before its leader does, and show it to a reader. */
     @ParameterizedTest
     @CsvSource({"2", "3"})

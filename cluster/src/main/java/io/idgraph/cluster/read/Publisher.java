@@ -5,6 +5,7 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.RecentEpochs.DatedView;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Method;
@@ -16,6 +17,12 @@ import java.util.concurrent.CompletableFuture;
  * once, so one tenant's trouble holds up no other.
  */
 public record Publisher(Loop loop, Shards shards) {
+    /**
+     * No lookup's {@code as_of} is below a publication, so one that the slices lack makes all lookups wait. For this long an
+     * epoch that may be undelivered is left out. With an older view the asker would take this replica for one that lags.
+     */
+    private static final long DELIVERY_MILLIS_MAX = 1_900;
+
     /** What is said of one tenant. The age and a publication follow {@link #SPREAD}. */
     public enum Reply {
         UNKNOWN,
@@ -42,10 +49,14 @@ public record Publisher(Loop loop, Shards shards) {
         } else if (home.isWhole()) {
             out.constant(Reply.WHOLE);
         } else {
-            long freshAt = tenant.freshAt(shard.logFreshAt());
-            out.constant(Reply.SPREAD).varint(loop.millis() - freshAt);
-            home.publish(tenant.isBetweenChanges() ? home.view() : home.viewBeforeEpoch())
-                    .writeTo(out, placedEpochKnown);
+            DatedView given = home.recent().oldestView(loop.millis() - DELIVERY_MILLIS_MAX);
+            if (given == null) {
+                given = new DatedView(
+                        tenant.isBetweenChanges() ? home.view() : home.viewBeforeEpoch(),
+                        tenant.freshAt(shard.logFreshAt()));
+            }
+            out.constant(Reply.SPREAD).varint(loop.millis() - given.freshAt());
+            home.publish(given.view()).writeTo(out, placedEpochKnown);
         }
     }
 }

@@ -44,6 +44,19 @@ public final class RecentEpochs {
                 .orElse(null);
     }
 
+    /** A view, and a time at which it was still the newest. */
+    public record DatedView(View view, long freshAt) {}
+
+    /** The view before the epochs that may be undelivered, or else the oldest since that was still the newest at the given time. */
+    public @Nullable DatedView oldestView(long freshAtLeast) {
+        for (Trace trace : traces) {
+            if (trace.freshAt() >= freshAtLeast) {
+                return new DatedView(trace.before(), trace.freshAt());
+            }
+        }
+        return null;
+    }
+
     /** The view at the end of this epoch, if one or more epochs of events, and nothing else, have followed it. */
     public @Nullable View viewAfter(long epoch) {
         for (Trace trace : traces) {

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The stand-in's tables have each tenant up to position 100. The test answers what goes to the loop, or to a barrier. */
-class PipelinedLookupsTest {
+public class PipelinedLookupsTest {
     private static final long REACHED = 100;
 
     private final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
@@ -187,6 +187,20 @@ class PipelinedLookupsTest {
         prove(third, 3);
 
         assertThat(client.read().status()).isEqualTo(401);
+    }
+
+    @Test
+    void eachLookupIsJudgedByItsOwnKey() throws IOException {
+        client.send(lookup("a", 1) + lookup("a", 2).replace("Bearer key", "Bearer yek") + lookup("a", 3));
+
+        assertAnswers(client, 1);
+        assertThat(client.read().status()).isEqualTo(401);
+        assertAnswers(client, 3);
+    }
+
+    @Test
+    void namesWithOneHashAreKeptApart() throws IOException {
+        assertAnswers(client.send(lookup("an", 9) + lookup("c0", 1)), 9, 1);
     }
 
     @Test

@@ -46,12 +46,25 @@ public final class PlantedBugs {
         Object instance = constructor.newInstance();
         Method test = named(call[0], faulty).findFirst().orElseThrow();
         test.setAccessible(true);
+        runAll("BeforeEach", instance);
         try {
             test.invoke(instance, Stream.of(call).skip(1).map(Integer::valueOf).toArray());
         } catch (InvocationTargetException e) {
             return e.getTargetException();
+        } finally {
+            runAll("AfterEach", instance);
         }
         throw new AssertionError(call[0] + " passes with " + bug.getFileName());
+    }
+
+    private static void runAll(String annotation, Object tests) throws ReflectiveOperationException {
+        for (Method method : tests.getClass().getDeclaredMethods()) {
+            if (Stream.of(method.getAnnotations())
+                    .anyMatch(each -> each.annotationType().getSimpleName().equals(annotation))) {
+                method.setAccessible(true);
+                method.invoke(tests);
+            }
+        }
     }
 
     private static Stream<Method> named(String name, Class<?> tests) {
