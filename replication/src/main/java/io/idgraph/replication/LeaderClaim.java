@@ -1,6 +1,5 @@
 package io.idgraph.replication;
 
-import io.idgraph.replication.model.EntryId;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -9,7 +8,7 @@ import java.util.List;
 public record LeaderClaim(int group, String leader, int term, long commitIndex, List<String> voters) {
     public static LeaderClaim read(ByteReader in) {
         return new LeaderClaim(
-                in.smallVarint(), in.string(), in.smallVarint(), EntryId.readIndex(in), in.list(ByteReader::string));
+                in.smallVarint(), in.string(), in.smallVarint(), in.varint(), in.list(ByteReader::string));
     }
 
     public void writeTo(ByteWriter out) {
