@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The JDK's cache of a node's classes and method profiles. ZGC has longer pointers, and so a cache of its own. */
 public final class AotCache {
@@ -26,8 +27,7 @@ public final class AotCache {
 
     /** Stops the recorded node, and replaces the cache in one step, since running nodes have the old one mapped. */
     public static Path create(ProcessHandle recorded, Path recording, String collector) throws IOException {
-        Path cache = file(List.of(collector))
-                .orElseThrow(() -> new IOException("only the idgraph launcher knows where the cache goes"));
+        Path cache = file(List.of(collector)).orElseThrow(AotCache::lacksLauncher);
         recorded.destroy();
         recorded.onExit().orTimeout(EXIT_SECONDS_MAX, TimeUnit.SECONDS).join();
         Path draft = cache.resolveSibling(cache.getFileName() + ".new");
@@ -38,6 +38,25 @@ public final class AotCache {
             throw new IOException("the JDK could not make " + cache + "; see " + log);
         }
         TrainedClasses.list(classesOf(recording), classesOf(cache));
+        return Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Makes the cache with which the launcher starts short commands, from a run of this one. */
+    public static Path createForCommands(List<String> command, Path log) throws IOException {
+        Path cache = fileEndingIn("-commands.aot").orElseThrow(AotCache::lacksLauncher);
+        Path draft = cache.resolveSibling(cache.getFileName() + ".new");
+        List<String> java = List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseParallelGC",
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:AOTCacheOutput=" + draft,
+                "io.idgraph.cli.Main");
+        var run = new ProcessBuilder(Stream.concat(java.stream(), command.stream()).toList())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile());
+        if (run.start().onExit().join().exitValue() != 0) {
+            throw new IOException("the JDK could not make " + cache + "; see " + log);
+        }
         return Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
     }
 
@@ -61,7 +80,14 @@ public final class AotCache {
     }
 
     private static Optional<Path> file(List<String> options) {
-        String ending = options.contains(NodeHeap.ZGC) ? "-zgc.aot" : ".aot";
+        return fileEndingIn(options.contains(NodeHeap.ZGC) ? "-zgc.aot" : ".aot");
+    }
+
+    private static Optional<Path> fileEndingIn(String ending) {
         return Optional.ofNullable(System.getProperty("idgraph.aotCache")).map(stem -> Path.of(stem + ending));
+    }
+
+    private static IOException lacksLauncher() {
+        return new IOException("only the idgraph launcher knows where the cache goes");
     }
 }

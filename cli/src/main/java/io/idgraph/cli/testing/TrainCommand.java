@@ -3,6 +3,8 @@ package io.idgraph.cli.testing;
 import io.idgraph.cli.local.AotCache;
 import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.Event;
+import io.idgraph.client.Tenant;
 import io.idgraph.testkit.field.FieldBench;
 import io.idgraph.testkit.field.FieldLoad;
 import io.idgraph.testkit.field.FieldLoad.Shape;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import picocli.CommandLine.Command;
@@ -25,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "train",
         description = {
-            "Make the AOT caches, with which nodes start and reach full speed sooner.",
+            "Make the AOT caches, with which nodes and commands start sooner, and nodes reach full speed.",
             "It records two nodes of a cluster of its own under field traffic, and writes a cache for each collector beside the jars."
                     + " They suit only these jars and this build of the JDK."
         })
@@ -79,12 +82,21 @@ public final class TrainCommand implements Callable<Integer> {
             if (!violations.isEmpty()) {
                 throw new IOException(violations.toString());
             }
+            terminal.say("Wrote " + cacheForCommands(cluster));
             for (int node = 0; node < collectors.size(); node++) {
                 ProcessHandle recorded = cluster.process(node).orElseThrow();
                 terminal.say("Wrote " + AotCache.create(recorded, recording.apply(node), collectors.get(node)));
             }
             return true;
         });
+    }
+
+    private static Path cacheForCommands(ScratchCluster cluster) throws IOException {
+        Tenant tenant = cluster.client().tenant("commands");
+        tenant.put(Map.of());
+        tenant.send(List.of(Event.link(1, "login:ada", "cookie:c1")));
+        List<String> lookup = List.of("resolve", "--dir=" + cluster.directory(), "--tenant=commands", "login:ada");
+        return AotCache.createForCommands(lookup, cluster.directory().resolve("commands.log"));
     }
 
     private FieldLoad load(Round round) {
