@@ -26,18 +26,8 @@ public final class EventJson {
 
     public static final Result MALFORMED = Result.refused("malformed_json", "an event is one JSON object");
 
-    /** The last two begin the escapes of lower-case letters. */
-    private static final List<String> SIGNS_OF_DECISIONS = List.of(
-            "\"unlink\"",
-            "\"release\"",
-            "\"retry\"",
-            "\"hold\"",
-            "\"block\"",
-            "\"unblock\"",
-            "\"erase\"",
-            "\"unsuppress\"",
-            "\\u006",
-            "\\u007");
+    private static final List<String> DECISIONS =
+            List.of("unlink\"", "release\"", "retry\"", "hold\"", "block\"", "unblock\"", "erase\"", "unsuppress\"");
 
     private EventJson() {}
 
@@ -90,7 +80,28 @@ public final class EventJson {
 
     /** Whether any of the events may be other than a link. It errs only towards yes, and costs less than parsing. */
     static boolean mayHaveDecisions(byte[] events) {
-        return SIGNS_OF_DECISIONS.stream().anyMatch(new String(events, ISO_8859_1)::contains);
+        String text = new String(events, ISO_8859_1);
+        for (int at = 1; at < events.length; at++) {
+            boolean mayBegin = events[at - 1] == '"'
+                    && switch (events[at]) {
+                        case 'u', 'r', 'h', 'b', 'e' -> true;
+                        default -> false;
+                    };
+            if (mayBegin && beginsDecision(text, at)) {
+                return true;
+            }
+        }
+        // These begin the escapes of lower-case letters.
+        return text.indexOf('\\') >= 0 && (text.contains("\\u006") || text.contains("\\u007"));
+    }
+
+    private static boolean beginsDecision(String text, int at) {
+        for (String decision : DECISIONS) {
+            if (text.startsWith(decision, at)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A writer refuses anything else, as {@link #MALFORMED}. */

@@ -25,7 +25,11 @@ public final class MultiTenantWriter implements AutoCloseable {
     /** How long healthy tenants wait for a late one in their request. Less would resend much of a busy cluster's work. */
     private static final Duration FIRST_ATTEMPT = Duration.ofSeconds(1);
 
-    private record Cluster(IdgraphClient client, Caller caller, EventFormat format) implements WriteScheduler.Target {
+    private static final Duration BUSY_MEMORY = Duration.ofSeconds(10);
+
+    /** @param busyUntil while the whole cluster is slow, a short first attempt would only have all its work sent again */
+    private record Cluster(IdgraphClient client, Caller caller, EventFormat format, AtomicReference<Deadline> busyUntil)
+            implements WriteScheduler.Target {
         @Override
         public int cellOf(String tenant) {
             return caller.router().cellOf(tenant);
@@ -64,7 +68,9 @@ public final class MultiTenantWriter implements AutoCloseable {
 
         private List<Result> sendShared(WriteScheduler.Group group, List<byte[]> events, Attempts attempts) {
             boolean mayWait = group.trouble() != TenantBacklog.Trouble.NONE
+                    || !Objects.requireNonNull(busyUntil.get()).hasPassed()
                     || !caller.policy().allowsRetries();
+            Deadline slowFrom = Deadline.in(FIRST_ATTEMPT.dividedBy(2));
             Request request = format.request().under(Request.get("v1"));
             Router.Way way = caller.router().toCell(group.cell());
             var lastNode = new AtomicReference<URI>();
@@ -83,6 +89,8 @@ public final class MultiTenantWriter implements AutoCloseable {
             // A node that is cut off together with another answers so, and does not fail the call.
             if (results.stream().anyMatch(result -> "unavailable".equals(result.reason()))) {
                 caller.router().moveOnFrom(Objects.requireNonNull(lastNode.get()));
+            } else if (slowFrom.hasPassed() && !group.trouble().isUnavailable()) {
+                busyUntil.set(Deadline.in(BUSY_MEMORY));
             }
             return results;
         }
@@ -107,7 +115,8 @@ public final class MultiTenantWriter implements AutoCloseable {
 
     MultiTenantWriter(IdgraphClient client, Caller caller, EventFormat format, int bufferBytes) {
         buffer = new WriteBuffer(bufferBytes, true);
-        scheduler = new WriteScheduler(buffer, new Cluster(client, caller, format), caller.policy());
+        scheduler = new WriteScheduler(
+                buffer, new Cluster(client, caller, format, new AtomicReference<>(Deadline.now())), caller.policy());
     }
 
     /** Queues an event. Blocks while the tenant holds as much of the buffer as is still free, and throws if the tenant has failed. */

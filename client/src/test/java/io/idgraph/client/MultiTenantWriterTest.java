@@ -234,6 +234,22 @@ class MultiTenantWriterTest {
     }
 
     @Test
+    void aClusterThatIsSlowForAllIsGivenTimeToAnswer() {
+        node.behaviour = call -> {
+            Thread.sleep(600);
+            return save(call, tenant -> false);
+        };
+
+        try (MultiTenantWriter writer =
+                node.client().timeout(Duration.ofMinutes(1)).build().writer()) {
+            writer.add("shop", Event.link(1, "cookie:c")).join();
+            writer.add("shop", Event.link(2, "cookie:c")).join();
+        }
+
+        assertThat(node.targets()).containsExactly("/v1/events?timeout=1000", "/v1/events");
+    }
+
+    @Test
     void oneThatIsGoneByThenGetsAResultForEachEvent() {
         node.behaviour = call -> node.calls.size() == 1
                 ? save(call, tenant -> true)

@@ -51,7 +51,8 @@ public final class AotCache {
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:AOTCacheOutput=" + draft,
                 "io.idgraph.cli.Main");
-        var run = new ProcessBuilder(Stream.concat(java.stream(), command.stream()).toList())
+        var run = new ProcessBuilder(
+                        Stream.concat(java.stream(), command.stream()).toList())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
         if (run.start().onExit().join().exitValue() != 0) {
