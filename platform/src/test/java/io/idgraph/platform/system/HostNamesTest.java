@@ -39,7 +39,7 @@ class HostNamesTest {
 
         server = _ -> MOVED;
         while (names.resolve("b").equals(FIRST)) {
-            Thread.yield();
+            Thread.onSpinWait();
         }
         assertThat(names.problems()).isEmpty();
     }
