@@ -1,5 +1,6 @@
 package io.idgraph.connectors.file;
 
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.identifier.Digests;
@@ -44,7 +45,8 @@ final class Repairs {
 
     private static final Pattern MAY_LACK_ZERO = Pattern.compile("[1-9][\\d .-]{6,20}");
 
-    private static final int HEX_DIGITS_OF_SHA256 = 64;
+    private static final BitSet PLAIN = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_@".chars().collect(BitSet::new, BitSet::set, BitSet::or);
+private static final int HEX_DIGITS_OF_SHA256 = 64;
     private static final int LONGEST = 2048;
 
     private final Supplier<Normalisation> spelling;
@@ -127,7 +129,7 @@ final class Repairs {
         for (int i = 0; i < value.length(); i++) {
             char c = value.charAt(i);
             boolean isInnerDot = c == '.' && i < innerEnd;
-            if (c > 'z' || !(Character.isLetterOrDigit(c) || isInnerDot || c == '-' || c == '_' || c == '@')) {
+            if (!isInnerDot && !PLAIN.get(c)) {
                 return false;
             }
         }
