@@ -1,7 +1,5 @@
 package io.idgraph.connectors.file;
 
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -11,16 +9,20 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file's rows as it would a CSV file's. They are numbered from 1, and only the needed columns are decoded. */
 final class ParquetRows implements HeadedRows {
     /** Kept, since the logging framework forgets the level of a logger that nobody holds. */
-private static final Logger LIBRARYS_LOG = Logger.getLogger("dev.hardwood");
+    private static final Logger LIBRARYS_LOG = Logger.getLogger("dev.hardwood");
 
-static { LIBRARYS_LOG.setLevel(Level.WARNING); }
+    static {
+        LIBRARYS_LOG.setLevel(Level.WARNING);
+    }
 
-/** @param place among the file's columns */
+    /** @param place among the file's columns */
     private record Read(int place, String name, ParquetCells cells) {}
 
     private final String name;

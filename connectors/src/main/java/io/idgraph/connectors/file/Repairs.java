@@ -1,6 +1,5 @@
 package io.idgraph.connectors.file;
 
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.identifier.Digests;
@@ -11,6 +10,7 @@ import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PhoneScreen;
 import io.idgraph.graph.identifier.Wrappings;
 import java.text.Normalizer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -45,8 +45,10 @@ final class Repairs {
 
     private static final Pattern MAY_LACK_ZERO = Pattern.compile("[1-9][\\d .-]{6,20}");
 
-    private static final BitSet PLAIN = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_@".chars().collect(BitSet::new, BitSet::set, BitSet::or);
-private static final int HEX_DIGITS_OF_SHA256 = 64;
+    private static final BitSet PLAIN = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_@"
+            .chars()
+            .collect(BitSet::new, BitSet::set, BitSet::or);
+    private static final int HEX_DIGITS_OF_SHA256 = 64;
     private static final int LONGEST = 2048;
 
     private final Supplier<Normalisation> spelling;

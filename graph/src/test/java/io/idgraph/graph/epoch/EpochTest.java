@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a tenant is spread, batched, moved and restarted, it ends with the very records of a one-slice tenant. */
 class EpochTest extends EpochFixture {
@@ -43,8 +44,10 @@ class EpochTest extends EpochFixture {
             ohc4rNAQ0d08ohc4rNDArSNpFzzFkwA6JITplMAAABEjOiSE6ZTABgIBwCoB0AICKgIAAAI=
             """;
 
-    @Test
-    void tinyWorlds() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tinyWorlds(boolean hasAliases) {
+        aliasTypes = hasAliases ? List.of("crm") : List.of();
         int settledRepeats = 0;
         int repeatsUnsettled = 0;
         int plansTooLarge = 0;

@@ -17,12 +17,16 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A spread tenant expires and erases just as a whole one does. */
 class RemovalEpochTest extends EpochFixture {
     /** Horizons rise within epochs and between a draft and its run, so settled repeats lose identifiers too. */
-    @Test
-    void tinyWorldsThatExpire() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tinyWorldsThatExpire(boolean hasAliases) {
+        aliasTypes = hasAliases ? List.of("crm") : List.of();
         int settledRepeats = 0;
         long removed = 0;
         for (int seed = 0; seed < SEEDS * 2; seed++) {
@@ -62,8 +66,10 @@ class RemovalEpochTest extends EpochFixture {
     }
 
     /** Some erasures have more held pairs than their epoch takes. Those who come back repeat links from below their floors. */
-    @Test
-    void tinyWorldsThatErase() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tinyWorldsThatErase(boolean hasAliases) {
+        aliasTypes = hasAliases ? List.of("crm") : List.of();
         Set<Op> logged = EnumSet.noneOf(Op.class);
         for (int seed = 0; seed < SEEDS; seed++) {
             start(seed, seed % 3 == 0 ? Keys.colliding(seed, 2 + seed % 5) : new Keys(seed));
