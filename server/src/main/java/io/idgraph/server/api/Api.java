@@ -107,9 +107,9 @@ public final class Api implements Application {
         rehearse();
     }
 
-    public static Door newDoor(HttpLimits limits) {
+    public static Door newDoor(int cores, HttpLimits limits) {
         return new Door(
-                Door.Bounds.of(Runtime.getRuntime().availableProcessors(), limits.inFlightBytes()),
+                Door.Bounds.of(cores, limits.inFlightBytes()),
                 () -> System.nanoTime() / 1_000_000,
                 CompletableFuture.delayedExecutor(Door.CHECK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run));
     }

@@ -34,7 +34,7 @@ public final class Rehearsal {
         var keys = new AdminKeys(List.of(key));
         String tenant = UUID.randomUUID().toString();
         var metrics = new Metrics();
-        Door door = Api.newDoor(HttpLimits.forMemory(0));
+        Door door = Api.newDoor(2, HttpLimits.forMemory(0));
         List<Api> apis = loops.stream()
                 .map(real -> new Api.Backend(
                         real.service(),

@@ -88,7 +88,7 @@ class OperatorCallsTest {
         Api api = new Api(
                 new Api.Backend(null, null, null, null, null, new Healthy(), new AdminKeys(List.of("key")), false),
                 new Metrics(),
-                Api.newDoor(HttpLimits.forMemory(0)));
+                Api.newDoor(2, HttpLimits.forMemory(0)));
 
         assertThat(api.routes().stream().map(route -> route.method() + " " + route.path()))
                 .containsExactlyInAnyOrderElementsOf(described);

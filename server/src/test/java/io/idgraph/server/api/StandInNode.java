@@ -83,7 +83,7 @@ final class StandInNode implements AutoCloseable {
         returns.putAll(Map.of("isOn", false, "node", "n", "nowMillis", 0L));
         returns.put("refreshTenants", completedFuture(null));
         listener = new HttpListener(List.of(loop), limits);
-        door = Api.newDoor(limits);
+        door = Api.newDoor(2, limits);
         var backend = new Api.Backend(
                 standIn(IdentityService.class),
                 standIn(Administration.class),
