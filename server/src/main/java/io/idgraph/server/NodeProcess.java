@@ -214,7 +214,8 @@ public final class NodeProcess implements AutoCloseable {
                 "idgraph.peer.trunks.dialed", "Sockets opened to carry many loops' messages", network::trunksDialed);
         credentials.keepCurrent(network, metrics);
         watchProcess(first);
-        Door door = Api.newDoor(Runtime.getRuntime().availableProcessors(), HttpLimits.forMemory(options.memoryBytes()));
+        Door door =
+                Api.newDoor(Runtime.getRuntime().availableProcessors(), HttpLimits.forMemory(options.memoryBytes()));
         metrics.gauge(
                 "idgraph.writes.window.bytes",
                 "How much of request bodies this node lets in at once",
