@@ -85,13 +85,11 @@ public interface IdentityService {
 
     /** {@link Query#resolve} by the shortest way. It is done on return if this node could answer by itself. */
     CompletableFuture<Resolution> resolve(
-            TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast);
+            TenantEntry tenant, List<Identifier> identifiers, MemberFilter members, long atLeast);
 
     default CompletableFuture<Resolution> resolve(
-            TenantEntry tenant, List<Identifier> identifiers, MemberFilter members, long atLeast) {
-        return members.listsSome()
-                ? read(tenant, Query.resolve(identifiers, members), atLeast)
-                : resolve(tenant, identifiers, members.listsAny(), atLeast);
+            TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast) {
+        return resolve(tenant, identifiers, MemberFilter.of(members), atLeast);
     }
 
     /** For identifiers that have the {@link #fixedSpelling}. Null until the tenant has been read through this node. Any thread. */

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.HistoryPage;
@@ -266,9 +267,12 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<Resolution> resolve(
-                TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast) {
-            if (members) {
-                return read(tenant, Query.resolve(identifiers, true), atLeast);
+                TenantEntry tenant, List<Identifier> identifiers, MemberFilter members, long atLeast) {
+            if (members.listsSome()) {
+                readers.of(tenant).prepareForLookups(atLeast);
+            }
+            if (members.listsAny()) {
+                return read(tenant, Query.resolve(identifiers, members), atLeast);
             }
             directory.countLookups(tenant.id(), 1);
             long deadline = readDeadline();

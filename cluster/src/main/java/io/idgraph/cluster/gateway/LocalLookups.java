@@ -28,12 +28,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one tenant's lookups, without members, straight from the replicas on this node: no message, timer, queue or lock.
+ * Answers one tenant's lookups, with no or some members, straight from the replicas on this node: no message, timer, queue or lock.
  * Any thread may call {@link #inHome} and {@link #inSlices}, which read through the windows that the loop has opened.
  */
 final class LocalLookups {
     private final Shards shards;
     private final int tenantId;
+    private final Keys keys;
     private final LookupHasher hasher;
     private final ProfileIds ids;
     private final BorrowedWindows borrowedHome;
@@ -46,6 +47,7 @@ final class LocalLookups {
     LocalLookups(Shards shards, int tenantId, Keys keys) {
         this.shards = shards;
         this.tenantId = tenantId;
+        this.keys = keys;
         hasher = new LookupHasher(keys);
         ids = new ProfileIds(keys);
         borrowedHome = new BorrowedWindows(shards, tenantId, (window, _) -> homeWindow = window);
@@ -87,6 +89,7 @@ final class LocalLookups {
         if (home.position() < atLeast) {
             return LocalOutcome.BEHIND;
         }
+        batch.beginTry();
         for (int place = 0; place < batch.count(); place++) {
             Result result = batch.findInProfiles(place, home.records(), home.stamp(), ids);
             if (result != Result.FOUND && result != Result.ABSENT) {
@@ -119,13 +122,18 @@ final class LocalLookups {
         }
         long asOf = point.position();
         long reach = batch.count() == 0 ? view.position() : Long.MAX_VALUE;
+        batch.beginTry();
         for (int place = 0; place < batch.count(); place++) {
+            long recordExactAt = batch.filter().listsAny() ? findRecord(batch, place, view) : -1;
+            if (recordExactAt >= 0) {
+                reach = Math.min(reach, recordExactAt);
+                asOf = Math.max(asOf, batch.version(place));
+                continue;
+            }
             LookupKey key = batch.keyOf(place, hasher);
             int shard = view.placement().shardOfKey(key.key());
-            ReadWindow window = sliceWindows.get(shard);
-            if (window == null
-                    || !(window.state() instanceof ReadWindow.Part slice)
-                    || !slice.epochs().holdsAllItHadAt(view.epoch())) {
+            ReadWindow.Part slice = sliceOn(shard);
+            if (slice == null || !slice.epochs().holdsAllItHadAt(view.epoch())) {
                 return LocalOutcome.ELSEWHERE;
             }
             long epoch = view.epochOf(shard);
@@ -159,10 +167,40 @@ final class LocalLookups {
             if (result != Result.FOUND && result != Result.ABSENT) {
                 return missed(result);
             }
+            if (result == Result.FOUND && batch.filter().listsAny()) {
+                return LocalOutcome.ELSEWHERE;
+            }
             asOf = Math.max(asOf, startOf(result, batch, place, point, exactAt));
         }
         batch.setAsOf(asOf);
         return asOf <= reach ? LocalOutcome.ANSWERED : LocalOutcome.BEHIND;
+    }
+
+    /**
+     * The lookup table has no members. But a profile's record is true over the same span as a copy, and its index entry is
+     * only a hint. Gives the position at which the record is exact, or a negative number if none here has the identifier.
+     */
+    private long findRecord(LookupBatch batch, int place, View view) {
+        long key = batch.keyInIndex(place, keys);
+        ReadWindow.Part index = sliceOn(view.placement().shardOfKey(key));
+        boolean hasCandidates = index != null && batch.findCandidates(key, index.records(), index.profilesStamp());
+        for (int i = 0; hasCandidates && i < batch.candidates().size(); i++) {
+            long handle = batch.candidates().getLong(i);
+            int shard = view.placement().shardOfKey(keys.profile(handle));
+            ReadWindow.Part slice = sliceOn(shard);
+            if (slice != null
+                    && slice.epochs().holdsAllItHadAt(view.epoch())
+                    && slice.epochs().has(view.epochOf(shard))
+                    && batch.findInProfile(place, handle, slice.records(), slice.profilesStamp(), ids) == Result.FOUND) {
+                return Math.max(view.position(), slice.position());
+            }
+        }
+        return -1;
+    }
+
+    private ReadWindow.@Nullable Part sliceOn(int shard) {
+        ReadWindow window = sliceWindows.get(shard);
+        return window != null && window.state() instanceof ReadWindow.Part slice ? slice : null;
     }
 
     /** Opens the window of the home's replica, if that is here and may answer, and shows that it is still fresh. */

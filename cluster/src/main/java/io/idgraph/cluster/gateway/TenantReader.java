@@ -119,11 +119,12 @@ final class TenantReader {
         if (home == null || !local.hasSlicesFor(joining, known)) {
             return null;
         }
-        long[] identifierKeys = joining.identifierKeys(keys);
+        // An epoch that only repeats links changes no member, but it does raise their seen times.
+        long[] identifierKeys = joining.filter().readsSeenTimes() ? null : joining.identifierKeys(keys);
         Function<@Nullable ReadPoint, @Nullable LocalReader> proven = point -> point == null
                 ? null
                 : (batch, atLeast) -> counted(local.inSlices(batch, point.atLeast(atLeast)), batch, lastEra);
-        if (!hasRounds) {
+        if (!hasRounds || identifierKeys == null) {
             return barrier.add(
                     loop,
                     () -> sharedViews
@@ -164,6 +165,16 @@ final class TenantReader {
                     .whenComplete((_, _) -> prepareForBarriers());
         }
         return lookUpOnLoop(identifiers, atLeast, deadline, 0);
+    }
+
+    /** For a lookup that the loop answers as a query, so that the tables can answer the next like it. */
+    void prepareForLookups(long atLeast) {
+        keepWindowsOpen();
+        if (atLeast != IdentityService.LATEST) {
+            keepProofsComing();
+        }
+        openWindows();
+        prepareForBarriers();
     }
 
     <R> CompletableFuture<R> read(Query<R> query, long atLeast, long deadline) {

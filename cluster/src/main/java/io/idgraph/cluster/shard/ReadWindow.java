@@ -39,8 +39,8 @@ public final class ReadWindow {
     /** The home of a whole tenant. The stamp is that of the index and the profiles. */
     public record Whole(Slice records, long stamp, long position) implements State {}
 
-    /** Any other slice. The stamp is that of the lookup table. */
-    public record Part(Slice records, long stamp, long position, SliceEpochs epochs, List<Prior> priors)
+    /** Any other slice. The first stamp is that of the lookup table. */
+    public record Part(Slice records, long stamp, long profilesStamp, long position, SliceEpochs epochs, List<Prior> priors)
             implements State {}
 
     /**
@@ -147,6 +147,7 @@ public final class ReadWindow {
                         : new Part(
                                 records,
                                 records.stampLookupTable(),
+                                records.stampProfiles(),
                                 slice.position(),
                                 slice.epochs(),
                                 priors(slice, loop.millis())));

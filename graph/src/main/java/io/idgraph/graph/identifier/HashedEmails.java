@@ -51,6 +51,11 @@ public final class HashedEmails {
         return isAddress(bytes, offset) ? HASHERS.get().hashOf(bytes, offset) : null;
     }
 
+    /** The packed hash of an address that is unlikely to be hashed again soon, and so is not remembered. */
+    public static byte[] hashOfRare(byte[] address, int offset) {
+        return HASHERS.get().digestOf(address, offset);
+    }
+
     /** Whether one of the two is an address, and the other its hash. */
     public static boolean areAddressAndHash(byte[] a, int offsetA, byte[] b, int offsetB) {
         return isHashOf(a, offsetA, b, offsetB) || isHashOf(b, offsetB, a, offsetA);

@@ -29,6 +29,8 @@ public final class PackedIdentifier {
     private static final Kind[] KINDS_BY_CODE = {
         Kind.LOGIN, Kind.EMAIL, Kind.PHONE, Kind.OTHER, Kind.DEVICE, Kind.COOKIE, Kind.EMAIL
     };
+    private static final byte[][] TYPE_NAMES =
+            Arrays.stream(Kind.values()).map(kind -> kind.type().getBytes(US_ASCII)).toArray(byte[][]::new);
     private static final byte[] EMAIL_HASH = Kind.EMAIL_HASH.getBytes(US_ASCII);
     private static final byte[] PHONE_HASH = Kind.PHONE_HASH.getBytes(US_ASCII);
 
@@ -50,8 +52,8 @@ public final class PackedIdentifier {
         bytes[0] |= (byte) (kind.ordinal() << KIND_SHIFT);
     }
 
-    /** True if the value's encoding has no room for capitals. */
-    static boolean isKnownLowerCase(byte[] bytes, int offset) {
+    /** True if the value's encoding has no room for capitals, nor for anything that JSON escapes. */
+    public static boolean isKnownLowerCase(byte[] bytes, int offset) {
         return encoding(bytes, offset) != PackedText.PLAIN;
     }
 
@@ -159,6 +161,17 @@ public final class PackedIdentifier {
     /** The identifier as {@code type:value}. */
     public static String text(byte[] bytes, int offset) {
         return type(bytes, offset) + ':' + value(bytes, offset);
+    }
+
+    /** Appends the same as UTF-8. */
+    public static void writeText(byte[] bytes, int offset, ByteWriter out) {
+        Kind kind = kind(bytes, offset);
+        if (kind == Kind.OTHER) {
+            out.raw(bytes, offset + 2, bytes[offset + 1]);
+        } else {
+            out.raw(TYPE_NAMES[kind.ordinal()]);
+        }
+        out.u8(':').raw(valueBytes(bytes, offset));
     }
 
     public static boolean equal(byte[] a, int offsetA, byte[] b, int offsetB) {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import org.jspecify.annotations.Nullable;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -25,13 +26,16 @@ public record MemberFilter(List<String> types, int limit) {
         return members ? ALL : NONE;
     }
 
-    /** Gives them without repeats. Throws an {@link IllegalArgumentException} that says what is wrong. */
-    public static List<String> checkedTypes(List<String> types) {
-        if (types.isEmpty() || types.size() > TYPES_MAX || !types.stream().allMatch(Identifier::isType)) {
-            throw new IllegalArgumentException(
-                    "types must list 1 to " + TYPES_MAX + " types in lower case, such as device and email_sha256");
-        }
-        return types.size() == 1 ? types : types.stream().distinct().toList();
+    /** Either of the last two implies the first. A limit of 0 stands for none. */
+    public static MemberFilter of(boolean members, @Nullable List<String> types, long limit) {
+        return types == null && limit == 0
+                ? of(members)
+                : new MemberFilter(
+                        types == null ? List.of() : types, limit == 0 ? NO_LIMIT : (int) Math.min(limit, NO_LIMIT - 1));
+    }
+
+    public static boolean areTypes(List<String> types) {
+        return !types.isEmpty() && types.size() <= TYPES_MAX && types.stream().allMatch(Identifier::isType);
     }
 
     public static MemberFilter read(ByteReader in) {
@@ -51,6 +55,10 @@ public record MemberFilter(List<String> types, int limit) {
     /** Whether it is neither all nor none, which needs level 3. */
     public boolean listsSome() {
         return listsAny() && (!types.isEmpty() || limit != NO_LIMIT);
+    }
+
+    public boolean listsAll() {
+        return listsAny() && !listsSome();
     }
 
     /** If so, the answer can change while the profile's version does not. */

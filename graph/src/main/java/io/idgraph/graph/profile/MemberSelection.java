@@ -4,91 +4,137 @@ import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
-/** The members of one profile that a {@link MemberFilter} lets through. */
+/** Writes the members of a profile that a {@link MemberFilter} lets through. One thread can use it again and again. */
 public final class MemberSelection {
     private static final int UNTRIMMED_MIN = 256;
-
-    private record Sighting(Identifier member, String type, long seen) {}
-
     private static final Comparator<Sighting> LATEST_FIRST = (a, b) -> Long.compare(b.seen, a.seen);
 
-    private final MemberFilter filter;
-    private final boolean wantsHashes;
-    private List<Sighting> kept = new ArrayList<>(4);
-    private int hashes;
-    private int trimAt = UNTRIMMED_MIN;
-
-    private MemberSelection(MemberFilter filter) {
-        this.filter = filter;
-        wantsHashes = filter.types().contains(Kind.EMAIL_HASH);
+    /** Where a member, or its hash, lies. */
+    private static final class Sighting {
+        byte[] array = {};
+        int offset;
+        int type;
+        long seen;
     }
 
-    static List<Identifier> of(Profile profile, MemberFilter filter) {
-        var selection = new MemberSelection(filter);
+    private MemberFilter filter = MemberFilter.NONE;
+    private List<String> types = List.of();
+
+    /** The place of {@code email_sha256} among the filter's types, or -1. */
+    private int hashType;
+
+    private Sighting[] kept = {};
+    private int[] countsByType = {};
+    private int count;
+    private int hashes;
+    private int trimAt;
+
+    /** Writes them end to end, and gives their number. */
+    int write(Profile profile, MemberFilter wanted, ByteWriter out) {
+        begin(wanted);
         IdentifierList members = profile.members();
         for (int member = 0; member < members.slots(); member++) {
             if (profile.has(member)) {
-                selection.offer(members.array(), members.offset(member), profile.seen(member));
+                offer(members.array(), members.offset(member), profile.seen(member));
             }
         }
-        return selection.result();
+        return finish(out);
+    }
+
+    /** The same for a record in the packed form. */
+    public int write(byte[] record, MemberFilter wanted, ByteWriter out) {
+        begin(wanted);
+        int at = PackedProfile.headLength(record, 0);
+        for (int member = 0, size = PackedProfile.size(record, 0); member < size; member++) {
+            offer(record, at, PackedProfile.seenIfAny(record, member));
+            at += PackedIdentifier.length(record, at);
+        }
+        return finish(out);
+    }
+
+    private void begin(MemberFilter wanted) {
+        filter = wanted;
+        types = wanted.types().isEmpty() ? new ArrayList<>() : wanted.types();
+        hashType = types.indexOf(Kind.EMAIL_HASH);
+        count = 0;
+        hashes = 0;
+        trimAt = wanted.readsSeenTimes() ? UNTRIMMED_MIN : Integer.MAX_VALUE;
     }
 
     private void offer(byte[] array, int offset, long seen) {
-        String type = PackedIdentifier.type(array, offset);
-        if (wantsHashes && PackedIdentifier.countsAs(array, offset) == Kind.EMAIL) {
-            Identifier hash = HashedEmails.hashOfAny(array, offset);
+        String name = PackedIdentifier.type(array, offset);
+        if (filter.types().isEmpty() && !types.contains(name)) {
+            types.add(name);
+        }
+        int type = types.indexOf(name);
+        if (type >= 0 && type != hashType) {
+            keep(array, offset, type, seen);
+        }
+        if (hashType >= 0 && PackedIdentifier.countsAs(array, offset) == Kind.EMAIL) {
+            byte[] hash = HashedEmails.isAddress(array, offset)
+                    ? HashedEmails.hashOfRare(array, offset)
+                    : HashedEmails.hashOfAny(array, offset).packed();
             // Early releases took any text under this type, even an address.
-            if (HashedEmails.isHash(hash.packed(), 0)) {
-                kept.add(new Sighting(hash, Kind.EMAIL_HASH, seen));
+            if (HashedEmails.isHash(hash, 0)) {
                 hashes++;
+                keep(hash, 0, hashType, seen);
             }
-            if (type.equals(Kind.EMAIL_HASH)) {
-                return;
-            }
-        }
-        if (filter.types().isEmpty() || filter.types().contains(type)) {
-            kept.add(new Sighting(Identifier.at(array, offset), type, seen));
-        }
-        if (kept.size() >= trimAt && filter.readsSeenTimes()) {
-            trim();
-            trimAt = Math.max(UNTRIMMED_MIN, 2 * kept.size());
         }
     }
 
-    private List<Identifier> result() {
-        if (kept.size() > 1 && (hashes > 1 || filter.readsSeenTimes())) {
+    private void keep(byte[] array, int offset, int type, long seen) {
+        if (count == kept.length) {
+            kept = Arrays.copyOf(kept, 2 * count + 4);
+            Arrays.setAll(kept, i -> i < count ? kept[i] : new Sighting());
+        }
+        Sighting next = kept[count++];
+        next.array = array;
+        next.offset = offset;
+        next.type = type;
+        next.seen = seen;
+        if (count >= trimAt) {
+            trim();
+            trimAt = Math.max(UNTRIMMED_MIN, 2 * count);
+        }
+    }
+
+    private int finish(ByteWriter out) {
+        if (count > 1 && (hashes > 1 || filter.readsSeenTimes())) {
             trim();
         }
-        List<Identifier> members = new ArrayList<>(kept.size());
-        for (Sighting each : kept) {
-            members.add(each.member);
+        for (int i = 0; i < count; i++) {
+            out.raw(kept[i].array, kept[i].offset, PackedIdentifier.length(kept[i].array, kept[i].offset));
         }
-        return members;
+        return count;
     }
 
     /** Without {@code hashed_emails} an address and its hash can both be members, and are listed once. */
     private void trim() {
         if (filter.readsSeenTimes()) {
-            kept.sort(LATEST_FIRST);
+            Arrays.sort(kept, 0, count, LATEST_FIRST);
         }
-        List<Sighting> staying = new ArrayList<>(kept.size());
-        Set<Identifier> listed = new HashSet<>();
-        Map<String, Integer> counts = new HashMap<>();
-        for (Sighting each : kept) {
-            if ((!each.type.equals(Kind.EMAIL_HASH) || listed.add(each.member))
-                    && counts.merge(each.type, 1, Integer::sum) <= filter.limit()) {
-                staying.add(each);
+        countsByType = IntArrays.ensureCapacity(countsByType, types.size());
+        Arrays.fill(countsByType, 0);
+        Set<Identifier> listed = hashes > 1 ? new HashSet<>() : null;
+        int staying = 0;
+        for (int i = 0; i < count; i++) {
+            Sighting each = kept[i];
+            boolean isNew = listed == null || each.type != hashType || listed.add(Identifier.at(each.array, 0));
+            if (isNew && ++countsByType[each.type] <= filter.limit()) {
+                kept[i] = kept[staying];
+                kept[staying++] = each;
             }
         }
-        kept = staying;
+        count = staying;
     }
 }

@@ -218,6 +218,11 @@ public final class PackedProfile {
         return in.skip(SEEN_BYTES * members);
     }
 
+    static long seenIfAny(byte[] record, int member) {
+        int form = form(record, 0);
+        return hasSeen(form) ? seen(record, seenStart(form), member) : Marks.NONE;
+    }
+
     static long seen(byte[] record, int seenStart, int member) {
         return LittleEndian.getLong(record, seenWordAt(seenStart, member)) >> MARK_SHIFT;
     }

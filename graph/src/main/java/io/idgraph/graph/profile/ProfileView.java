@@ -48,10 +48,8 @@ public record ProfileView(
     }
 
     public static void write(ProfileIds ids, Profile profile, MemberFilter filter, ByteWriter out) {
-        List<Identifier> members = MemberSelection.of(profile, filter);
         int start = PackedMembers.begin(writeHead(ids, profile, out).bool(true));
-        members.forEach(member -> member.writeTo(out));
-        PackedMembers.end(out, start, members.size());
+        PackedMembers.end(out, start, new MemberSelection().write(profile, filter, out));
     }
 
     static ByteWriter writeHead(ProfileIds ids, Profile profile, ByteWriter out) {

@@ -58,8 +58,8 @@ record Call(
     /** Those that the query asks for. See {@link Tenants#allow}. */
     MemberFilter members() {
         String types = text("types");
-        return MemberFields.filterOf(
-                flag("members"), types == null ? null : List.of(types.split(",", -1)), number("limit", 1, 0));
+        return MemberFilter.of(
+                flag("members"), types == null ? null : MemberFields.checkedTypes(List.of(types.split(",", -1))), number("limit", 1, 0));
     }
 
     <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {

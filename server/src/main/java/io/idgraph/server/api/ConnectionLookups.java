@@ -1,5 +1,7 @@
 package io.idgraph.server.api;
 
+import io.idgraph.server.http.HttpError;
+import io.idgraph.graph.profile.MemberFilter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.idgraph.cluster.api.IdentityService;
@@ -15,8 +17,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection's single lookups without members. One with a least position is answered from this node's tables, on the thread
- * that has read it, and makes no object. Any other gets a {@link LookupWaiter}.
+ * A connection's single lookups that do not list all members. One with a least position is answered from this node's tables, on the thread
+ * that has read it, and a plain one makes no object. Any other gets a {@link LookupWaiter}.
  */
 final class ConnectionLookups implements SingleLookups {
     final LookupWorkbench bench;
@@ -30,6 +32,7 @@ final class ConnectionLookups implements SingleLookups {
     // Of the last lookup that was read.
     private @Nullable Known tenant;
     private String unknownName = "";
+    private MemberFilter members = MemberFilter.NONE;
 
     /** @param mayServe whether the caller's key still stands, and the node may answer */
     ConnectionLookups(
@@ -46,7 +49,7 @@ final class ConnectionLookups implements SingleLookups {
     @Override
     public boolean read(byte[] bytes, int targetStart, int targetEnd) {
         LookupTarget target = bench.target;
-        if (!target.read(bytes, targetStart, targetEnd)) {
+        if (!target.read(bytes, targetStart, targetEnd) || !allowMembers(target.members)) {
             return false;
         }
         Known found = bench.known(bytes, target.nameStart, target.nameEnd);
@@ -56,6 +59,16 @@ final class ConnectionLookups implements SingleLookups {
             return caller.mayName(unknownName) && mayServe.getAsBoolean();
         }
         return caller.mayUse(found.name()) && mayServe.getAsBoolean();
+    }
+
+    /** A refusal is left to the router. */
+    private boolean allowMembers(MemberFilter asked) {
+        try {
+            members = asked.listsAny() ? bench.tenants.allow(caller, asked) : asked;
+            return !members.listsAll();
+        } catch (HttpError refused) {
+            return false;
+        }
     }
 
     @Override
@@ -97,6 +110,7 @@ final class ConnectionLookups implements SingleLookups {
         if (flaw == null) {
             bench.batch.add(known.normaliser().packed());
         }
+        bench.batch.listing(members);
         return flaw == null || flaw == Flaw.PLACEHOLDER ? known : null;
     }
 

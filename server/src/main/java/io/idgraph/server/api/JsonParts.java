@@ -1,5 +1,8 @@
 package io.idgraph.server.api;
 
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.idgraph.graph.answer.Link;
@@ -31,6 +34,17 @@ final class JsonParts {
         out.reserve(LONG_CHARS_MAX);
         out.resize(NumberOutput.outputLong(value, out.array(), out.size()));
         return out;
+    }
+
+    /** The same for a packed identifier's text, in quotes. */
+    static void identifier(ByteWriter out, byte[] packed, int offset) {
+        out.u8('"');
+        if (PackedIdentifier.isKnownLowerCase(packed, offset)) {
+            PackedIdentifier.writeText(packed, offset, out);
+        } else {
+            out.raw(JsonStringEncoder.getInstance().quoteAsUTF8(PackedIdentifier.text(packed, offset)));
+        }
+        out.u8('"');
     }
 
     /** Writes the fields of one item's object. */

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.cluster.api.Allowance;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.graph.identifier.Identifier;
@@ -23,7 +24,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A small batch of lookups without members. If each has a least position and this node's tables have them all, it is answered
+ * A small batch of lookups that do not list all members. If each has a least position and this node's tables have them all, it is answered
  * from those, on whatever thread has read it. Otherwise it is left to the usual path, and to {@link TableReads}.
  */
 final class LocalBatch implements Application.Shortcut {
@@ -34,6 +35,7 @@ final class LocalBatch implements Application.Shortcut {
     private final List<Known> readTenants = new ArrayList<>();
     private final IntArrayList readCounts = new IntArrayList();
 
+    private MemberFilter members = MemberFilter.NONE;
     private boolean mustWait;
 
     LocalBatch(Call call, LookupWorkbench bench) {
@@ -86,7 +88,7 @@ final class LocalBatch implements Application.Shortcut {
 
     private @Nullable Response ofMany(Known tenant, LookupRequest asked) {
         List<@Nullable Identifier> identifiers = asked.identifiers();
-        if (asked.members() || asked.spellings() != null || identifiers.size() > LookupWorkbench.LOOKUPS_MAX) {
+        if (!isSmall(identifiers.size(), asked.filter())) {
             return null;
         }
         bench.rows.begin(identifiers.size());
@@ -100,13 +102,16 @@ final class LocalBatch implements Application.Shortcut {
         if (!read(tenant, asked.atLeast().orElse(IdentityService.LATEST))) {
             return null;
         }
+        if (asked.spellings() != null) {
+            return Pick.among(identifiers, asked.spellings(), bench.batch.toResolution()).toResponse();
+        }
         bench.rows.take(bench.batch);
         return bench.rows.ofTenant(bench.batch.asOf(), bench.answer);
     }
 
     private @Nullable Response ofTenants(MultiTenantLookupRequest asked) {
         List<Lookup> lookups = asked.lookups();
-        if (asked.members() || lookups.size() > LookupWorkbench.LOOKUPS_MAX) {
+        if (!isSmall(lookups.size(), asked.filter())) {
             return null;
         }
         bench.rows.begin(lookups.size());
@@ -139,7 +144,14 @@ final class LocalBatch implements Application.Shortcut {
         return bench.rows.ofTenants(bench.answer);
     }
 
+    /** It also notes which members to list. */
+    private boolean isSmall(int lookups, MemberFilter asked) {
+        members = bench.tenants.allow(call, asked);
+        return LookupWorkbench.takes(lookups, members);
+    }
+
     private boolean read(Known tenant, long atLeast) {
+        bench.batch.listing(members);
         readTenants.add(tenant);
         readCounts.add(bench.batch.count());
         boolean isRead = atLeast != IdentityService.LATEST

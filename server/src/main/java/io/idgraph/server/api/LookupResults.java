@@ -1,5 +1,7 @@
 package io.idgraph.server.api;
 
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.wire.ByteReader;
 import static io.idgraph.server.api.JsonParts.number;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -32,6 +34,7 @@ final class LookupResults {
     private static final byte[] ID = ascii("{\"profile_id\":\"");
     private static final byte[] VERSION = ascii("\",\"version\":");
     private static final byte[] SIZE = ascii(",\"size\":");
+    private static final byte[] IDENTIFIERS = ascii(",\"identifiers\":[");
     private static final byte[] AS_OF = ascii(",\"as_of\":");
     private static final byte[] END = ascii("]}\n");
     private static final byte[] UNKNOWN_IDENTIFIER = ascii(
@@ -234,17 +237,26 @@ final class LookupResults {
     }
 
     private static void writePlain(ProfileView profile, long asOf, ByteWriter out) {
-        writeAfterId(profile.version(), profile.size(), asOf, out.raw(ID).raw(ascii(profile.id())));
+        writeAfterId(profile.version(), profile.size(), null, asOf, out.raw(ID).raw(ascii(profile.id())));
     }
 
     private static ByteWriter writePlain(LookupBatch found, int place, ByteWriter out) {
         ProfileIds.writeText(found.id(place), out.raw(ID));
-        return writeAfterId(found.version(place), found.size(place), found.asOf(), out);
+        return writeAfterId(found.version(place), found.size(place), found.packedMembers(place), found.asOf(), out);
     }
 
-    private static ByteWriter writeAfterId(long version, int size, long asOf, ByteWriter out) {
+    private static ByteWriter writeAfterId(
+            long version, int size, @Nullable ByteReader members, long asOf, ByteWriter out) {
         number(out.raw(VERSION), version);
         number(out.raw(SIZE), size);
+        if (members != null) {
+            out.raw(IDENTIFIERS);
+            for (boolean isFirst = true; members.hasMore(); isFirst = false) {
+                int start = members.skip(PackedIdentifier.length(members.array(), members.position()));
+                JsonParts.identifier(isFirst ? out : out.u8(','), members.array(), start);
+            }
+            out.u8(']');
+        }
         return number(out.raw(AS_OF), asOf).u8('}');
     }
 

@@ -1,12 +1,16 @@
 package io.idgraph.server.api;
 
+import org.jspecify.annotations.Nullable;
+import io.idgraph.graph.profile.MemberFilter;
+import java.util.List;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.cluster.api.IdentityService;
 import java.util.HexFormat;
 
 /**
- * The target of a single lookup without members, read without making an object. It takes only what cannot be misread, and
+ * The target of a single lookup, read without making an object. It takes only what cannot be misread, and
  * leaves all else to the router, which also has the words for a refusal.
  */
 final class LookupTarget {
@@ -16,6 +20,9 @@ final class LookupTarget {
     private static final byte[] AT_LEAST = ascii("at_least=");
     private static final byte[] TIMEOUT = ascii("timeout=");
     private static final byte[] NO_MEMBERS = ascii("members=false");
+    private static final byte[] MEMBERS = ascii("members=true");
+    private static final byte[] TYPES = ascii("types=");
+    private static final byte[] LIMIT = ascii("limit=");
     private static final int IDENTIFIER_BYTES_MAX = 1_024;
     private static final int DIGITS_MAX = 18;
     private static final long UNSET = -1;
@@ -29,7 +36,13 @@ final class LookupTarget {
     long atLeast;
     long timeoutMillis;
 
+    MemberFilter members = MemberFilter.NONE;
+
     private int at;
+
+    // A caller asks for the same types each time.
+    private byte[] lastTypesText = {};
+    private @Nullable List<String> lastTypes;
 
     /** False if it is anything else. */
     boolean read(byte[] bytes, int start, int end) {
@@ -49,7 +62,10 @@ final class LookupTarget {
         identifierLength = 0;
         long least = UNSET;
         long timeout = UNSET;
+        long limit = UNSET;
+        List<String> types = null;
         boolean hasMembers = false;
+        boolean wantsMembers = false;
         boolean isSound;
         do {
             if (identifierLength == 0 && skip(IDENTIFIER, bytes, end)) {
@@ -60,15 +76,36 @@ final class LookupTarget {
             } else if (timeout == UNSET && skip(TIMEOUT, bytes, end)) {
                 timeout = readNumber(bytes, end);
                 isSound = timeout >= 1 && timeout <= Call.TIMEOUT_MILLIS_MAX;
+            } else if (types == null && skip(TYPES, bytes, end)) {
+                types = readTypes(bytes, end);
+                isSound = types != null;
+            } else if (limit == UNSET && skip(LIMIT, bytes, end)) {
+                limit = readNumber(bytes, end);
+                isSound = limit >= 1;
             } else {
-                isSound = !hasMembers && skip(NO_MEMBERS, bytes, end);
+                wantsMembers = skip(MEMBERS, bytes, end);
+                isSound = !hasMembers && (wantsMembers || skip(NO_MEMBERS, bytes, end));
                 hasMembers = true;
             }
             isSound &= at == end || bytes[at] == '&';
         } while (isSound && at++ < end);
         atLeast = least == UNSET ? IdentityService.LATEST : least;
         timeoutMillis = timeout == UNSET ? Call.TIMEOUT_MILLIS_MAX : timeout;
+        members = MemberFilter.of(wantsMembers, types, Math.max(0, limit));
         return isSound && identifierLength > 0;
+    }
+
+    private @Nullable List<String> readTypes(byte[] bytes, int end) {
+        int start = at;
+        while (at < end && bytes[at] != '&') {
+            at++;
+        }
+        if (!Arrays.equals(lastTypesText, 0, lastTypesText.length, bytes, start, at)) {
+            lastTypesText = Arrays.copyOfRange(bytes, start, at);
+            List<String> types = List.of(new String(lastTypesText, US_ASCII).replace("%2C", ",").split(",", -1));
+            lastTypes = MemberFilter.areTypes(types) ? types : null;
+        }
+        return lastTypes;
     }
 
     /** A bare plus may be a space or a mistake, which {@link QueryCheck} decides. */

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.graph.profile.MemberFilter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.idgraph.cluster.api.Allowance;
@@ -22,6 +23,7 @@ final class LookupWorkbench {
     /** Bounds an answer, which no budget counts. */
     static final int LOOKUPS_MAX = 256;
 
+    private static final int TYPED_LOOKUPS_MAX = 64;
     private static final int RECENT_TENANTS = 1 << 13;
 
     final Tenants tenants;
@@ -74,6 +76,10 @@ final class LookupWorkbench {
         this.tenants = tenants;
         this.metrics = metrics;
         singleTimers = metrics.timersOf(LookupCalls.SINGLE_PATH);
+    }
+
+    static boolean takes(int lookups, MemberFilter members) {
+        return !members.listsAll() && lookups <= (members.listsAny() ? TYPED_LOOKUPS_MAX : LOOKUPS_MAX);
     }
 
     /** Null until the tenant has been read through the loop. */

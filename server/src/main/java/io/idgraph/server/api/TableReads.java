@@ -25,7 +25,7 @@ record TableReads(Tenants tenants, ThreadLocal<LookupWorkbench> workbenches) {
                 () -> call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, atLeast));
         Request request = call.request();
         // A request that ran out of time may go on where it began, after its connection has moved.
-        if (members.listsAny() || request.isOnLoop() || !request.thread().inEventLoop()) {
+        if (members.listsAll() || request.isOnLoop() || !request.thread().inEventLoop()) {
             return onLoop.get();
         }
         LookupWorkbench bench = workbenches.get();
@@ -34,29 +34,30 @@ record TableReads(Tenants tenants, ThreadLocal<LookupWorkbench> workbenches) {
             return onLoop.get();
         }
         if (atLeast != IdentityService.LATEST) {
-            return readOrElse(bench, known.reader(), identifiers, atLeast, onLoop);
+            return readOrElse(bench, known.reader(), identifiers, members, atLeast, onLoop);
         }
         var passed = new CompletableFuture<Void>();
         long sinceNanos = request.clock().getAsLong() - TimeUnit.MILLISECONDS.toNanos(request.ageMillis());
         SharedBarriers.Wait wait = SharedBarriers.of(request)
                 .join(
                         known.reader(),
-                        bench.batch.fill(identifiers),
+                        bench.batch.fill(identifiers).listing(members),
                         sinceNanos,
                         call.timeoutMillis(),
                         () -> passed.complete(null));
         return wait == null
                 ? onLoop.get()
-                : passed.thenCompose(_ -> readOrElse(bench, wait.proven(), identifiers, 0, onLoop));
+                : passed.thenCompose(_ -> readOrElse(bench, wait.proven(), identifiers, members, 0, onLoop));
     }
 
     private static CompletableFuture<Resolution> readOrElse(
             LookupWorkbench bench,
             @Nullable LocalReader reader,
             List<Identifier> identifiers,
+            MemberFilter members,
             long atLeast,
             Supplier<CompletableFuture<Resolution>> onLoop) {
-        return reader != null && reader.lookUp(bench.batch.fill(identifiers), atLeast) == LocalOutcome.ANSWERED
+        return reader != null && reader.lookUp(bench.batch.fill(identifiers).listing(members), atLeast) == LocalOutcome.ANSWERED
                 ? CompletableFuture.completedFuture(bench.batch.toResolution())
                 : onLoop.get();
     }

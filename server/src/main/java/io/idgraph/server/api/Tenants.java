@@ -151,7 +151,11 @@ record Tenants(IdentityService service, Administration administration, Monotonic
 
     /** What a lookup lists, given what it asks for. Throws if its key or the cluster's level does not allow that. */
     MemberFilter allow(Call call, MemberFilter asked) {
-        MemberFilter allowed = Objects.requireNonNull(call.caller()).allow(asked);
+        return allow(Objects.requireNonNull(call.caller()), asked);
+    }
+
+    MemberFilter allow(Caller caller, MemberFilter asked) {
+        MemberFilter allowed = caller.allow(asked);
         if (allowed.listsSome()
                 && !Feature.TYPED_LOOKUPS.isOnAt(administration().level())) {
             throw new HttpError(409, "conflict", "types and limit work only after idgraph upgrade finalize");

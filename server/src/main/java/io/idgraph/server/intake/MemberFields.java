@@ -19,22 +19,12 @@ public final class MemberFields {
     private @Nullable List<String> types;
     private long limit;
 
-    /** Either of the last two implies the first. A limit of 0 stands for none. Throws a {@link MalformedJsonException}. */
-    public static MemberFilter filterOf(boolean members, @Nullable List<String> types, long limit) {
-        if (types == null && limit == 0) {
-            return MemberFilter.of(members);
-        }
-        return new MemberFilter(
-                types == null ? List.of() : checkedTypes(types),
-                limit == 0 ? MemberFilter.NO_LIMIT : (int) Math.min(limit, MemberFilter.NO_LIMIT - 1));
-    }
-
+    /** Gives them without repeats. Throws a {@link MalformedJsonException}. */
     public static List<String> checkedTypes(List<String> types) {
-        try {
-            return MemberFilter.checkedTypes(types);
-        } catch (IllegalArgumentException e) {
-            throw new MalformedJsonException("" + e.getMessage());
-        }
+        require(
+                MemberFilter.areTypes(types),
+                "types must list 1 to " + MemberFilter.TYPES_MAX + " types in lower case, such as device and email_sha256");
+        return types.size() == 1 ? types : types.stream().distinct().toList();
     }
 
     /** Returns false unless the scanner has just read the name of one of them. */
@@ -56,7 +46,7 @@ public final class MemberFields {
     }
 
     MemberFilter filter() {
-        return filterOf(members, types, limit);
+        return MemberFilter.of(members, types, limit);
     }
 
     private static @Nullable List<String> readTypes(JsonScanner json) {

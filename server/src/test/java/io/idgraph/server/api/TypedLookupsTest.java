@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import java.util.function.Supplier;
 import static io.idgraph.server.TestClient.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -122,6 +123,41 @@ class TypedLookupsTest {
         assertThat(bidder.get(tenant + "/profiles/" + id + "?members=true").ok().get("identifiers"))
                 .hasSize(3);
         assertThat(bidder.get("/v1/key").ok().get("types")).isEqualTo(json("['device']"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void theTablesAnswerAsTheLoopDoes(int partitions) {
+        makeAda("{partitions:" + partitions + "}");
+        link(4, "login:ada", "device:\\\\ \" é 🙂");
+        TestClient bidder = keyWith("resolve", "['device','email_sha256']");
+        String fields = "identifiers:['card:k1'], limit:2, at_least:" + position;
+        List<Supplier<TestClient.Reply>> lookups = List.of(
+                () -> bidder.get(tenant + "/resolve?identifier=card:k1&members=true&at_least=" + position),
+                () -> bidder.get(tenant + "/resolve?identifier=card:k1&types=device%2Cemail_sha256&limit=2&at_least=0"),
+                () -> bidder.post(tenant + "/resolve", "{" + fields + "}"),
+                () -> bidder.post(tenant + "/resolve", "{" + fields + ", pick:'strongest'}"));
+        String id = admin.get(tenant + "/resolve?identifier=card:k1").ok().get("profile_id").asText();
+
+        for (int kind = 0; kind < lookups.size(); kind++) {
+            Supplier<TestClient.Reply> lookup = lookups.get(kind);
+            JsonNode byTheLoop = bidder.get(tenant + "/profiles/" + id + (kind == 0 ? "?members=true" : "?limit=2"))
+                    .ok()
+                    .get("identifiers");
+            assertThat(byTheLoop).map(JsonNode::asText).contains("device:\\ \" é 🙂");
+            TestCluster.await(() -> {
+                String before = answeredFromTables();
+                assertThat(lookup.get().ok().findValue("identifiers")).isEqualTo(byTheLoop);
+                return !answeredFromTables().equals(before);
+            });
+        }
+    }
+
+    private String answeredFromTables() {
+        return admin.get("/metrics").body().lines()
+                .filter(line -> line.startsWith("idgraph_lookups_local") && line.contains("answered"))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

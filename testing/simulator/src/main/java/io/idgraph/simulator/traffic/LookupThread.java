@@ -1,5 +1,6 @@
 package io.idgraph.simulator.traffic;
 
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
@@ -20,9 +21,10 @@ final class LookupThread {
     private final LookupBatch batch;
     private @Nullable Resolution last;
 
-    LookupThread(TenantPlan tenant, List<Identifier> identifiers) {
+    /** One in four lists its members by a filter that lets all through, so that the checker can judge them. */
+    LookupThread(TenantPlan tenant, List<Identifier> identifiers, long call) {
         this.tenant = tenant;
-        batch = new LookupBatch().fill(identifiers);
+        batch = new LookupBatch().fill(identifiers).listing(MemberFilter.of(false, null, call % 4 == 0 ? Long.MAX_VALUE : 0));
     }
 
     /** For a default lookup. It gives null if that would have to ask the loop. */

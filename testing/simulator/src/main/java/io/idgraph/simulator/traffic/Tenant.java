@@ -188,7 +188,7 @@ public final class Tenant {
 
     /** As the lookup thread does. What that leaves to the loop is a call of its own here. */
     private CompletableFuture<Boolean> resolveAfterBarrier(SimulatedNode via, List<String> texts) {
-        var thread = new LookupThread(plan, Translation.identifiers(texts, plan.spelling()));
+        var thread = new LookupThread(plan, Translation.identifiers(texts, plan.spelling()), calls);
         var isAnswered = new AtomicBoolean();
         Request<@Nullable Resolution> request = thread::answerAfterBarrier;
         return ask(via, "resolve after a barrier", request, (span, found) -> {
@@ -213,7 +213,7 @@ public final class Tenant {
     /** For a while, looks the identifier up after every task of the node. */
     void watch(SimulatedNode node, String text) {
         List<String> texts = List.of(text);
-        var thread = new LookupThread(plan, Translation.identifiers(texts, plan.spelling()));
+        var thread = new LookupThread(plan, Translation.identifiers(texts, plan.spelling()), calls);
         long endMillis = world.millis() + WATCH_MILLIS;
         node.machine().afterEachTask(() -> {
             if (world.millis() > endMillis) {
