@@ -1,5 +1,6 @@
 package io.idgraph.cli;
 
+import io.idgraph.cli.operations.AuditCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.cli.data.ChangesAcrossCommand;
@@ -102,6 +103,7 @@ public final class Main {
             NodeCommand.class,
             StatusCommand.class,
             UsageCommand.class,
+            AuditCommand.class,
             BackupCommand.class,
             DecommissionCommand.class,
             UpgradeCommand.class,

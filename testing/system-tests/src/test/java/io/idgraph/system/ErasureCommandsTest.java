@@ -1,5 +1,6 @@
 package io.idgraph.system;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.client.Event;
@@ -59,5 +60,20 @@ class ErasureCommandsTest {
 
     private static Run run(String command) {
         return Run.onSharedCluster(command.split(" ", -1));
+    }
+
+    @Test
+    void theAuditSaysWhoErased() {
+        SharedCluster.newTenant("audited", Map.of()).send(List.of(Event.link(1, "login:ada", "cookie:adas")));
+
+        Run.onSharedCluster("erase -t audited login:ada --id ticket-7 --yes --actor grace".split(" ")).succeeded();
+
+        assertThat(SharedCluster.client().audit("audited", Instant.EPOCH, null, null).entries())
+                .map(entry -> entry.action() + " " + entry.status() + " " + entry.actor())
+                .startsWith("putTenant ok null")
+                .endsWith("erase ok grace");
+        assertThat(Run.onSharedCluster("audit -t audited --from 2025-01-01T00:00:00+01:00".split(" ")).succeeded().out())
+                .contains("\"action\":\"erase\"")
+                .doesNotContain("login", "ticket");
     }
 }
