@@ -1,76 +1,56 @@
-# Checking what the code takes for granted
+# The audit
 
-The code was read against what it relies on, and then every decoder was fed damaged input.
+## The problem
 
-## Against other people's code
+In a trial of 0.5.1, the purge after an erasure dropped the log entry that said which key had erased. Exports, access requests,
+revocations and a tenant's deletion left no record at all.
 
-| Relied on | How it was checked | Found |
-|---|---|---|
-| MicroRaft 0.9 | Its handlers, election tasks, `RaftNodeImpl` and `RaftState`, against `replication.raft` | Nothing that affects safety. Its report timer kept each stopped Raft node in memory for three days; a fuzz run showed that, not the reading |
-| Netty 4.2.21, HTTP | `HttpServerCodec`'s source | It hangs up on the 129th unanswered request. Our test pipelined 52 |
-| Kafka client 4.4.0 | The source of `ConsumerRecords` and of `commitSync` | An interceptor written before Kafka 4 drops `nextOffsets()`, and we then skipped its records. The test for that showed that any consumer interceptor also reached our producer, which would not start |
-| File locks | `FileLock`'s documented behaviour, and `/proc/locks` | A second attempt to open a directory in the same process dropped the first one's lock |
-| fsync and rename | Every place that creates or renames a file | A new directory's parent was never synced. No test can see this one |
-| TLS, the C library calls | Our code, against their documented behaviour | Nothing |
+## Where entries live
 
-All are fixed. For pipelining, raising Netty's limit was one line, but it would have let each of 10,000 connections hold a
-whole read's worth of decoded requests. `InputGate` holds the bytes back instead.
+Only the last was built.
 
-Segment's and RudderStack's Node and Java SDKs were read for paths, credentials, gzip, batch sizes, times and retries.
-Nothing disagreed with the intake, and tests now run all four.
-
-The JDK's `GZIPInputStream` takes a later member
-with a damaged header for the end of the stream, so gzip is now read with Commons Compress, which refuses it. A test of that in
-`import` showed a worse fault: rows were sent before their checksum was reached, so a garbled row could link strangers. A
-file is now checked to its end first.
-
-## A bad request from a peer
-
-An empty batch, or one cut short, was committed as it came, and stopped the replicas that applied it. So did a malformed
-write set or home. Every case of `MalformedRequestTest` failed before the fix.
-
-| Option | Why or why not |
+| Place | Verdict |
 |---|---|
-| A checksum on each request | It would pass every fuzz test and prevent nothing: TLS covers the wire, and a faulty sender checksums its own mistake |
-| Catch the error on applying, and carry on | The tenant would be half changed, and the next checkpoint would make that permanent |
-| Check before anything changes | Chosen |
+| The tenant's log | Purges, restores and a deletion take it. A stalled shard could not record its own recovery |
+| The control group | A thousand erasures a second would pass three nodes and reach every node's catalog. `accept-loss` runs when it has no leader |
+| A shard of its own | It stalls with the others, and is ordered, which nobody needs |
+| Files on two nodes | Needs no quorum and no leader. A search must ask every node, and nothing rebuilds a lost disk's copies |
 
-Checking a batch takes 62 ns an event (2.3 identifiers, on a busy machine), on the leader only, and only for a batch that
-another node parsed. The records inside a write set are not checked: that would mean decoding every profile on every
-replica, and a record can be well formed and still wrong. The `package-info.java` of `io.idgraph.cluster` has the boundary.
+## Decisions
 
-Entries of the shard and control logs had no version but that of the file they lay in. Since an old entry can be
-replicated into a new file, they now have their own.
+- **A line is a whole entry.** The outcome is the same entry again, so lines merge in any order and any number of times. Retries, hedges
+  and a leaving node's handover then need no bookkeeping. The cost is four lines of about 190 bytes for a call.
+- **A file is named by its entries' day,** and not by when it was written. Outcomes and handed-on copies then lie beside their entries, and age
+  is in the name. A node learns each file's times when it first searches it, so there is no index to keep.
+- **Three kinds have a share each.** The first plan had two, but a `read` key that asks for the log in a loop would have pushed out the erasures.
+- **A call waits a second at most,** or a quarter of its timeout. A slow peer is hedged after 100 ms, and shunned for 10 seconds. After a failed attempt
+  calls wait for only one node, until two work again.
+- **A forbidden call names a tenant only if that exists.** Otherwise a path could put a person's name into the audit.
+- **A heartbeat says whether its node holds entries.** A problem that a draining node reports would come too late for one without replicas, which
+  is retired in the next plan. A node without entries sends what it did before, and sets no timer.
+- **Links pay** one test of an empty list for each request. That was not measured.
 
-## Fuzzing
+## Measured
 
-The last run of each, with a heap of 512 MiB:
+Three nodes and the driver shared two cores of a busy machine. Each is one run.
 
-| Input | Damaged inputs | Found |
-|---|---|---|
-| JSON, Segment events, times | 1.2 million for each of four tests | Nothing |
-| HTTP bodies and parameters, on real nodes | 20,800 | Nothing |
-| Files to import | 120,000 | Nothing |
-| Event batches, run by the rules if they pass | 24 million | Nothing |
-| Calls between nodes, all 22 kinds | 1.3 million, in 600 clusters | A batch's count was believed, so a 17-byte request allocated hundreds of MB. Fixed. Two write sets with wrong content stopped a node, as the boundary allows |
-| Answers to a gateway | 600 clusters | The same count, in a page of the log |
-| The peer handshake | 120,000 | Nothing |
-| Replication's messages, in a live group | 10,400 runs, one message each | A fetched checkpoint frame with bad lengths was stored under a good checksum, and stopped its node when loaded. Fixed |
-| Log and checkpoint files | 4,500 restarts | The timer above, when one run of 6,000 restarts filled the heap |
-| The directory | 3 million | Nothing |
+| | |
+|---|---|
+| One link, and one unlink: median | 2.0 to 4.7 ms, and 7.6 to 7.9 |
+| 1,000 of each | 44 ms, and 89. Most of that is the unlinks' own work, since the audit's is the same as for one |
+| 500 requests with an unlink for each of 200 tenants | 28 seconds, and 72 MB on all nodes |
+| Listing 1,231 entries, and 101,431 | 0.3 seconds, and 7.3 to 8.5. The command takes 10 |
+| One tenant's 501 among those | 0.55 seconds |
 
-Replication believes a damaged message that still decodes. In a trial that also damaged entries' content, 199 of 2,416
-runs ended with replicas that differed, had stopped or had stalled. Damage to log and checkpoint files is tested only as
-a disk would do it, not behind a correct checksum.
+Six senders then erased through three nodes, while one was killed, one was paused, and two were killed together. Of 5,887 calls, 4,186 were
+acknowledged. Each of those was `ok` in the audit, every erasure in the log had an entry, and no `ok` lacked its erasure. Five were `unknown`.
+The node with 36 MB of entries was decommissioned in 5 seconds, and the node with their other copies was killed. Only one `unknown` was missing then,
+of a call that had not acted.
 
-## A column that merges strangers
+## What is left
 
-`idgraph import` took `country` for an identifier type and printed a warning. The difficulty is that
-`email,country` and `email,crm_id` can hold the same data: two emails with one value is what a CRM ID is for. So the
-column's name sets how much evidence is needed, and the data decides. A list of forbidden names was rejected because it
-would miss every name not on it, in any language.
+- A dead node's copies are not made again, and the archive has none. Losing both nodes of an entry, however far apart in time, loses it.
+- The list of entries that still need a second copy is in memory.
+- A page reads whole files of 4 MiB, so a full listing parses each line about ten times.
 
-The extra reading took about 5 s for a million rows, in one run on a busy machine. A file with only built-in types is read once.
-
-No command that the project starts has a secret among its arguments, and none of the log statements read prints a key.
-`--key` remains for scripts that use it, and its help points to `IDGRAPH_KEY`.
+**Tests:** `AuditTest` on simulated nodes, and `AuditCallsTest`.

@@ -1,6 +1,5 @@
 package io.idgraph.cli;
 
-import io.idgraph.cli.operations.AuditCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.cli.data.ChangesAcrossCommand;
@@ -23,6 +22,7 @@ import io.idgraph.cli.graph.TenantCommand;
 import io.idgraph.cli.local.DownCommand;
 import io.idgraph.cli.local.UpCommand;
 import io.idgraph.cli.operations.AcceptLossCommand;
+import io.idgraph.cli.operations.AuditCommand;
 import io.idgraph.cli.operations.BackupCommand;
 import io.idgraph.cli.operations.CensusCommand;
 import io.idgraph.cli.operations.CompareCommand;

@@ -17,7 +17,10 @@ import picocli.CommandLine.Option;
 
 @Command(name = "audit", description = "Print who did what besides linking, oldest first, as JSON Lines.")
 public final class AuditCommand implements Callable<Integer> {
-    @Option(names = {"-t", "--tenant"}, paramLabel = "NAME", description = "Only this one's, even if it is deleted.")
+    @Option(
+            names = {"-t", "--tenant"},
+            paramLabel = "NAME",
+            description = "Only this one's, even if it is deleted.")
     private @Nullable String tenant;
 
     @Option(names = "--from", paramLabel = "TIME", description = "Such as 2027-01-05T09:30:00Z, or epoch milliseconds.")
@@ -35,7 +38,10 @@ public final class AuditCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         IdgraphClient client = connection.client();
-        Request search = Request.get("v1", "audit").with("tenant", tenant).with("from", from).with("to", to);
+        Request search = Request.get("v1", "audit")
+                .with("tenant", tenant)
+                .with("from", from)
+                .with("to", to);
         SortedSet<String> missing = new TreeSet<>();
         boolean isWhole = true;
         String cursor = null;

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.cluster.api.ChangeSurvey;
 import io.idgraph.cluster.api.Comparison;
 import io.idgraph.cluster.api.HistoryPage;
@@ -41,6 +40,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.sweep.TypeCount;

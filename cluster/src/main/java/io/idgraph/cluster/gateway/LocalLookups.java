@@ -191,7 +191,8 @@ final class LocalLookups {
             if (slice != null
                     && slice.epochs().holdsAllItHadAt(view.epoch())
                     && slice.epochs().has(view.epochOf(shard))
-                    && batch.findInProfile(place, handle, slice.records(), slice.profilesStamp(), ids) == Result.FOUND) {
+                    && batch.findInProfile(place, handle, slice.records(), slice.profilesStamp(), ids)
+                            == Result.FOUND) {
                 return Math.max(view.position(), slice.position());
             }
         }

@@ -40,7 +40,8 @@ public final class ReadWindow {
     public record Whole(Slice records, long stamp, long position) implements State {}
 
     /** Any other slice. The first stamp is that of the lookup table. */
-    public record Part(Slice records, long stamp, long profilesStamp, long position, SliceEpochs epochs, List<Prior> priors)
+    public record Part(
+            Slice records, long stamp, long profilesStamp, long position, SliceEpochs epochs, List<Prior> priors)
             implements State {}
 
     /**

@@ -51,9 +51,14 @@ public final class HashedEmails {
         return isAddress(bytes, offset) ? HASHERS.get().hashOf(bytes, offset) : null;
     }
 
-    /** The packed hash of an address that is unlikely to be hashed again soon, and so is not remembered. */
-    public static byte[] hashOfRare(byte[] address, int offset) {
-        return HASHERS.get().digestOf(address, offset);
+    /** For {@link #putHash}. */
+    public static byte[] blankHash() {
+        return ZERO_HASH.clone();
+    }
+
+    /** For an address that is unlikely to be hashed again soon, and so is not worth remembering. */
+    public static void putHash(byte[] address, int offset, byte[] hash) {
+        HASHERS.get().digest(address, offset, hash);
     }
 
     /** Whether one of the two is an address, and the other its hash. */
@@ -123,14 +128,13 @@ public final class HashedEmails {
             byte[] known = addresses[slot];
             if (known == null || !PackedIdentifier.isAt(known, 0, bytes, offset, length)) {
                 digests++;
-                hashes[slot] = digestOf(bytes, offset);
+                hashes[slot] = digest(bytes, offset, blankHash());
                 addresses[slot] = Arrays.copyOfRange(bytes, offset, offset + length);
             }
             return hashes[slot];
         }
 
-        private byte[] digestOf(byte[] bytes, int offset) {
-            byte[] hash = ZERO_HASH.clone();
+        private byte[] digest(byte[] bytes, int offset, byte[] hash) {
             sha256.update(text, 0, PackedIdentifier.unpackValue(bytes, offset, text));
             try {
                 sha256.digest(hash, DIGEST_AT, DIGEST_BYTES);

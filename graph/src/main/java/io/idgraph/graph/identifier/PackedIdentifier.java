@@ -29,8 +29,9 @@ public final class PackedIdentifier {
     private static final Kind[] KINDS_BY_CODE = {
         Kind.LOGIN, Kind.EMAIL, Kind.PHONE, Kind.OTHER, Kind.DEVICE, Kind.COOKIE, Kind.EMAIL
     };
-    private static final byte[][] TYPE_NAMES =
-            Arrays.stream(Kind.values()).map(kind -> kind.type().getBytes(US_ASCII)).toArray(byte[][]::new);
+    private static final byte[][] TYPE_NAMES = Arrays.stream(Kind.values())
+            .map(kind -> kind.type().getBytes(US_ASCII))
+            .toArray(byte[][]::new);
     private static final byte[] EMAIL_HASH = Kind.EMAIL_HASH.getBytes(US_ASCII);
     private static final byte[] PHONE_HASH = Kind.PHONE_HASH.getBytes(US_ASCII);
 
@@ -163,15 +164,15 @@ public final class PackedIdentifier {
         return type(bytes, offset) + ':' + value(bytes, offset);
     }
 
-    /** Appends the same as UTF-8. */
-    public static void writeText(byte[] bytes, int offset, ByteWriter out) {
+    /** Appends the same as UTF-8, by way of an array of {@link PackedText#BYTES_MAX}. */
+    public static void writeText(byte[] bytes, int offset, byte[] scratch, ByteWriter out) {
         Kind kind = kind(bytes, offset);
         if (kind == Kind.OTHER) {
             out.raw(bytes, offset + 2, bytes[offset + 1]);
         } else {
             out.raw(TYPE_NAMES[kind.ordinal()]);
         }
-        out.u8(':').raw(valueBytes(bytes, offset));
+        out.u8(':').raw(scratch, 0, unpackValue(bytes, offset, scratch));
     }
 
     public static boolean equal(byte[] a, int offsetA, byte[] b, int offsetB) {

@@ -1,10 +1,10 @@
 package io.idgraph.graph.profile;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a profile's members a lookup lists.

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /** Writes the members of a profile that a {@link MemberFilter} lets through. One thread can use it again and again. */
@@ -27,6 +26,7 @@ public final class MemberSelection {
         long seen;
     }
 
+    private final byte[] firstHash = HashedEmails.blankHash();
     private MemberFilter filter = MemberFilter.NONE;
     private List<String> types = List.of();
 
@@ -81,9 +81,12 @@ public final class MemberSelection {
             keep(array, offset, type, seen);
         }
         if (hashType >= 0 && PackedIdentifier.countsAs(array, offset) == Kind.EMAIL) {
-            byte[] hash = HashedEmails.isAddress(array, offset)
-                    ? HashedEmails.hashOfRare(array, offset)
-                    : HashedEmails.hashOfAny(array, offset).packed();
+            byte[] hash = firstHash;
+            if (hashes == 0 && HashedEmails.isAddress(array, offset)) {
+                HashedEmails.putHash(array, offset, hash);
+            } else {
+                hash = HashedEmails.hashOfAny(array, offset).packed();
+            }
             // Early releases took any text under this type, even an address.
             if (HashedEmails.isHash(hash, 0)) {
                 hashes++;

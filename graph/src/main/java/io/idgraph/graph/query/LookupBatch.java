@@ -1,9 +1,5 @@
 package io.idgraph.graph.query;
 
-import io.idgraph.graph.profile.MemberSelection;
-import io.idgraph.graph.profile.MemberFilter;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -11,6 +7,8 @@ import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupHasher;
 import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.MemberFilter;
+import io.idgraph.graph.profile.MemberSelection;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileRecord;
@@ -23,7 +21,9 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -59,7 +59,9 @@ record Call(
     MemberFilter members() {
         String types = text("types");
         return MemberFilter.of(
-                flag("members"), types == null ? null : MemberFields.checkedTypes(List.of(types.split(",", -1))), number("limit", 1, 0));
+                flag("members"),
+                types == null ? null : MemberFields.checkedTypes(List.of(types.split(",", -1))),
+                number("limit", 1, 0));
     }
 
     <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {

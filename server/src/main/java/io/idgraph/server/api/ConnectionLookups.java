@@ -1,13 +1,13 @@
 package io.idgraph.server.api;
 
-import io.idgraph.server.http.HttpError;
-import io.idgraph.graph.profile.MemberFilter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.server.api.LookupWorkbench.Known;
+import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Rank;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;

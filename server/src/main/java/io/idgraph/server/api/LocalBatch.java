@@ -1,10 +1,10 @@
 package io.idgraph.server.api;
 
-import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.cluster.api.Allowance;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.server.api.LookupWorkbench.Known;
 import io.idgraph.server.http.Application;
 import io.idgraph.server.http.HttpError;
@@ -88,7 +88,8 @@ final class LocalBatch implements Application.Shortcut {
 
     private @Nullable Response ofMany(Known tenant, LookupRequest asked) {
         List<@Nullable Identifier> identifiers = asked.identifiers();
-        if (!isSmall(identifiers.size(), asked.filter())) {
+        if (!isSmall(identifiers.size(), asked.filter())
+                || (asked.spellings() != null && Pick.needsAliasTypes(LookupRequest.valid(identifiers)))) {
             return null;
         }
         bench.rows.begin(identifiers.size());
@@ -103,7 +104,8 @@ final class LocalBatch implements Application.Shortcut {
             return null;
         }
         if (asked.spellings() != null) {
-            return Pick.among(identifiers, asked.spellings(), bench.batch.toResolution()).toResponse();
+            return Pick.among(identifiers, asked.spellings(), List.of(), bench.batch.toResolution())
+                    .toResponse();
         }
         bench.rows.take(bench.batch);
         return bench.rows.ofTenant(bench.batch.asOf(), bench.answer);

@@ -1,12 +1,11 @@
 package io.idgraph.server.api;
 
-import io.idgraph.graph.identifier.PackedIdentifier;
-import io.idgraph.wire.ByteReader;
 import static io.idgraph.server.api.JsonParts.number;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.LookupBatch;
@@ -14,6 +13,7 @@ import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;

@@ -1,13 +1,13 @@
 package io.idgraph.server.api;
 
-import org.jspecify.annotations.Nullable;
-import io.idgraph.graph.profile.MemberFilter;
-import java.util.List;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.graph.profile.MemberFilter;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The target of a single lookup, read without making an object. It takes only what cannot be misread, and
@@ -40,9 +40,10 @@ final class LookupTarget {
 
     private int at;
 
-    // A caller asks for the same types each time.
+    // A caller asks for the same members each time.
     private byte[] lastTypesText = {};
     private @Nullable List<String> lastTypes;
+    private long lastLimit = UNSET;
 
     /** False if it is anything else. */
     boolean read(byte[] bytes, int start, int end) {
@@ -91,7 +92,10 @@ final class LookupTarget {
         } while (isSound && at++ < end);
         atLeast = least == UNSET ? IdentityService.LATEST : least;
         timeoutMillis = timeout == UNSET ? Call.TIMEOUT_MILLIS_MAX : timeout;
-        members = MemberFilter.of(wantsMembers, types, Math.max(0, limit));
+        if (types == null || !types.equals(members.types()) || limit != lastLimit) {
+            members = MemberFilter.of(wantsMembers, types, Math.max(0, limit));
+            lastLimit = limit;
+        }
         return isSound && identifierLength > 0;
     }
 
@@ -102,7 +106,8 @@ final class LookupTarget {
         }
         if (!Arrays.equals(lastTypesText, 0, lastTypesText.length, bytes, start, at)) {
             lastTypesText = Arrays.copyOfRange(bytes, start, at);
-            List<String> types = List.of(new String(lastTypesText, US_ASCII).replace("%2C", ",").split(",", -1));
+            List<String> types = List.of(
+                    new String(lastTypesText, US_ASCII).replace("%2C", ",").split(",", -1));
             lastTypes = MemberFilter.areTypes(types) ? types : null;
         }
         return lastTypes;

@@ -1,6 +1,5 @@
 package io.idgraph.server.api;
 
-import io.idgraph.graph.profile.MemberFilter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.idgraph.cluster.api.Allowance;
@@ -8,6 +7,7 @@ import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.wire.ByteWriter;

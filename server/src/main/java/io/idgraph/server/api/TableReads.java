@@ -57,7 +57,9 @@ record TableReads(Tenants tenants, ThreadLocal<LookupWorkbench> workbenches) {
             MemberFilter members,
             long atLeast,
             Supplier<CompletableFuture<Resolution>> onLoop) {
-        return reader != null && reader.lookUp(bench.batch.fill(identifiers).listing(members), atLeast) == LocalOutcome.ANSWERED
+        return reader != null
+                        && reader.lookUp(bench.batch.fill(identifiers).listing(members), atLeast)
+                                == LocalOutcome.ANSWERED
                 ? CompletableFuture.completedFuture(bench.batch.toResolution())
                 : onLoop.get();
     }

@@ -23,7 +23,8 @@ public final class MemberFields {
     public static List<String> checkedTypes(List<String> types) {
         require(
                 MemberFilter.areTypes(types),
-                "types must list 1 to " + MemberFilter.TYPES_MAX + " types in lower case, such as device and email_sha256");
+                "types must list 1 to " + MemberFilter.TYPES_MAX
+                        + " types in lower case, such as device and email_sha256");
         return types.size() == 1 ? types : types.stream().distinct().toList();
     }
 

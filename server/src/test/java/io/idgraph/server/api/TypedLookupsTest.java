@@ -1,6 +1,5 @@
 package io.idgraph.server.api;
 
-import java.util.function.Supplier;
 import static io.idgraph.server.TestClient.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -137,7 +137,10 @@ class TypedLookupsTest {
                 () -> bidder.get(tenant + "/resolve?identifier=card:k1&types=device%2Cemail_sha256&limit=2&at_least=0"),
                 () -> bidder.post(tenant + "/resolve", "{" + fields + "}"),
                 () -> bidder.post(tenant + "/resolve", "{" + fields + ", pick:'strongest'}"));
-        String id = admin.get(tenant + "/resolve?identifier=card:k1").ok().get("profile_id").asText();
+        String id = admin.get(tenant + "/resolve?identifier=card:k1")
+                .ok()
+                .get("profile_id")
+                .asText();
 
         for (int kind = 0; kind < lookups.size(); kind++) {
             Supplier<TestClient.Reply> lookup = lookups.get(kind);
@@ -147,14 +150,19 @@ class TypedLookupsTest {
             assertThat(byTheLoop).map(JsonNode::asText).contains("device:\\ \" é 🙂");
             TestCluster.await(() -> {
                 String before = answeredFromTables();
-                assertThat(lookup.get().ok().findValue("identifiers")).isEqualTo(byTheLoop);
+                // Only a request with the same key as its connection's last is tried there.
+                for (int i = 0; i < 4; i++) {
+                    assertThat(lookup.get().ok().findValue("identifiers")).isEqualTo(byTheLoop);
+                }
                 return !answeredFromTables().equals(before);
             });
         }
     }
 
     private String answeredFromTables() {
-        return admin.get("/metrics").body().lines()
+        return admin.get("/metrics")
+                .body()
+                .lines()
                 .filter(line -> line.startsWith("idgraph_lookups_local") && line.contains("answered"))
                 .findFirst()
                 .orElseThrow();

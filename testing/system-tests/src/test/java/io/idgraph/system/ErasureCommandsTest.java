@@ -1,11 +1,11 @@
 package io.idgraph.system;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.client.Event;
 import io.idgraph.client.Result;
 import io.idgraph.client.Tenant;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,13 +66,18 @@ class ErasureCommandsTest {
     void theAuditSaysWhoErased() {
         SharedCluster.newTenant("audited", Map.of()).send(List.of(Event.link(1, "login:ada", "cookie:adas")));
 
-        Run.onSharedCluster("erase -t audited login:ada --id ticket-7 --yes --actor grace".split(" ")).succeeded();
+        Run.onSharedCluster("erase -t audited login:ada --id ticket-7 --yes --actor grace".split(" "))
+                .succeeded();
 
-        assertThat(SharedCluster.client().audit("audited", Instant.EPOCH, null, null).entries())
+        assertThat(SharedCluster.client()
+                        .audit("audited", Instant.EPOCH, null, null)
+                        .entries())
                 .map(entry -> entry.action() + " " + entry.status() + " " + entry.actor())
                 .startsWith("putTenant ok null")
                 .endsWith("erase ok grace");
-        assertThat(Run.onSharedCluster("audit -t audited --from 2025-01-01T00:00:00+01:00".split(" ")).succeeded().out())
+        assertThat(Run.onSharedCluster("audit -t audited --from 2025-01-01T00:00:00+01:00".split(" "))
+                        .succeeded()
+                        .out())
                 .contains("\"action\":\"erase\"")
                 .doesNotContain("login", "ticket");
     }

@@ -1,6 +1,5 @@
 package io.idgraph.simulator.traffic;
 
-import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
@@ -8,6 +7,7 @@ import io.idgraph.cluster.api.ReadBarrier;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.node.Node;
 import java.util.List;
@@ -24,7 +24,9 @@ final class LookupThread {
     /** One in four lists its members by a filter that lets all through, so that the checker can judge them. */
     LookupThread(TenantPlan tenant, List<Identifier> identifiers, long call) {
         this.tenant = tenant;
-        batch = new LookupBatch().fill(identifiers).listing(MemberFilter.of(false, null, call % 4 == 0 ? Long.MAX_VALUE : 0));
+        batch = new LookupBatch()
+                .fill(identifiers)
+                .listing(MemberFilter.of(false, null, call % 4 == 0 ? Long.MAX_VALUE : 0));
     }
 
     /** For a default lookup. It gives null if that would have to ask the loop. */
