@@ -83,8 +83,7 @@ final class NodeGauges {
                 "Their steps that came early, to keep up with new identifiers",
                 node.sweeps()::hurriedSteps);
 
-        metrics.counter(
-                "idgraph.repeats.hinted", "Repeated links that found their profile by a hint", node::hintedRepeats);
+        metrics.counter("idgraph.repeats.hinted", "Repeated links that the cache of repeats knew", node::hintedRepeats);
         metrics.counter(
                 "idgraph.repeats.unhinted",
                 "Repeated links that found their profile in the index",
