@@ -35,7 +35,11 @@ public final class TypeCounter {
         this.pace = pace;
     }
 
-    /** @param forExpiry whether to count the undated ones too, and keep more from coming if there are none */
+    /**
+     * What to count.
+     *
+     * @param forExpiry whether to count the undated ones too, and keep more from coming if there are none
+     */
     public record Question(Set<String> types, boolean forExpiry) {}
 
     /** Empty if the caller must ask again. Each result is given once. */

@@ -7,7 +7,6 @@ import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.control.identity.IdentityScreen;
-import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
@@ -26,7 +25,6 @@ public final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final long SAVE_REST_MILLIS = 200;
 
-    private final Loop loop;
     private final Network network;
     private final CatalogFile file;
     private final PacedJob saves;
@@ -50,7 +48,6 @@ public final class CatalogCopy {
     private boolean saveFailed;
 
     public CatalogCopy(Platform platform) {
-        loop = platform.loop();
         network = platform.network();
         file = new CatalogFile(platform.disk());
         CatalogFile.Content saved = file.load();
