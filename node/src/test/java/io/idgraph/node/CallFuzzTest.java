@@ -421,6 +421,8 @@ class CallFuzzTest {
         add(Method.DRAFT_EPOCH, draft.list(List.of(batch), EventBatch::writeTo));
         var outbox = new Outbox(1, new TreeMap<>(Map.of(tenant.home(), new byte[] {1, 0})));
         add(Method.PASS_ON_WRITE_SETS, ref.writeTo(new ByteWriter()).varint(1).add(outbox::writeTo));
+        var early = FaultyPeer.transfer(tenant.home(), ref, new Chunk(1, 1, 0, Ends.TRANSFER, new byte[] {1, 0}));
+        add(Method.DELIVER_EARLY_WRITE_SET, new ByteWriter().varint(0).raw(early.toBytes()));
         List<byte[]> chunks = FaultyPeer.homeFrom(tenant.home());
         for (int stranger = 100; stranger < 110; stranger++) {
             add(

@@ -55,7 +55,7 @@ public final class KnownRepeats {
         return screened;
     }
 
-    /** @param since all the epochs that have run after the view that the slices were asked about */
+    /** Remembers the settled repeats. The epochs must be all that have run after the view that the slices were asked about. */
     public void learn(EpochPlan answered, List<WriteSetIndex> since) {
         var recorded = new RecordedPairs(keys, answered.readSet);
         var repeats = new SettledRepeats(answered.repeats);

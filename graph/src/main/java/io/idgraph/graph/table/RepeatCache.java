@@ -112,7 +112,7 @@ public final class RepeatCache {
 
     long lineOf(int table, long firstHash) {
         long mixed = firstHash + table * 0x9E3779B97F4A7C15L;
-        long line = (mixed >>> Integer.SIZE & 0xFFFF) * LINES_PER_PAGE >>> Short.SIZE;
+        long line = (((mixed >>> Integer.SIZE) & 0xFFFF) * LINES_PER_PAGE) >>> Short.SIZE;
         return pages[(int) (mixed >>> 48) & (usedPages - 1)] + line * Native.CACHE_LINE_BYTES;
     }
 
