@@ -292,9 +292,12 @@ public class PipelinedLookupsTest {
             return completedFuture(new Resolution((long) arguments[3] + key, List.of()));
         });
         node.returns.put("tenantsVersion", 1L);
+        // A path that is cut short asks for these.
+        node.answer("describe", _ -> ServiceException.failed(Failure.NOT_FOUND, "not a lookup"));
+        node.answer("tenants", _ -> ServiceException.failed(Failure.NOT_FOUND, "not a lookup"));
         String[] usual = {"identifier=login:a%40b", "at_least=12", "timeout=7000", "members=false"};
-        String[] odd =
-                "& = + % %2 %2B %20 %FF # ? / 0 9 - x é identifier=cookie:1 at_least= 99999999999999999999".split(" ");
+        String[] odd = "& = + % %2 %2B %20 %FF # ? / 0 9 - x é identifier=cookie:1 at_least= 99999999999999999999"
+                .split(" ", -1);
         var random = new Random(1);
         for (int i = 0; i < 600; i++) {
             List<String> parameters = new ArrayList<>(List.of(usual));
@@ -302,7 +305,8 @@ public class PipelinedLookupsTest {
             var target = new StringBuilder("/v1/tenants/t" + i + "t/resolve?")
                     .append(String.join("&", parameters.subList(0, 2 + random.nextInt(3))));
             target.insert(1 + random.nextInt(target.length()), i % 4 == 0 ? "" : odd[random.nextInt(odd.length)]);
-            String lookup = request("GET", target.toString(), "key", "");
+            // A time limit that is cut short could run out.
+            String lookup = request("GET", target.toString().replaceAll("timeout=70?0?#", "timeout=7000#"), "key", "");
             try (RawClient fresh = node.connect()) {
                 var expected = fresh.send(lookup).read();
                 client.send(lookup("t", 0) + lookup).read();
