@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface AuditService {
     int PAGE_MAX = 1_000;
 
-    /** @param to the last time, in epoch milliseconds */
+    /** The entries after a place, and up to a time in epoch milliseconds. */
     record Search(@Nullable String tenant, Place after, long to, int limit) {}
 
     /**

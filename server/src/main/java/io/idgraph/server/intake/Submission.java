@@ -53,7 +53,7 @@ public record Submission(
         }
     }
 
-    /** @param indexInBatch negative if it was refused */
+    /** An event that is no link. Its index in the batch is negative if it was refused. */
     public record Decision(int index, int indexInBatch, Op op, boolean isForbidden) {}
 
     /** About how much memory this holds while it waits to be saved. */
