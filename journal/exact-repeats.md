@@ -111,4 +111,5 @@ The simulator had hardly met a repeat: 422 of 18,912 links in 24 seeds were sett
 | A known repeat outlives a reshaping, or stays settled in a profile that is read | Seed 3 |
 | An overtaken answer is remembered | None of 150 seeds, and nor our first two tests of it: a link that comes to the full rules rewrites the profile, which hides the fault. It shows only if the members get other numbers |
 
-`bench` does not read marks, so it would not notice a wrong one.
+Two nodes of this build and one of 0.5.1 took six spread tenants' traffic at level 2, with leaders of both releases. `bench` found every answer right, and the replicas compared equal.
+It does not read marks, so it would not notice a wrong one.

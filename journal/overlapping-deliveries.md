@@ -68,6 +68,14 @@ The home's loop took about 1.7 µs an event, so 450,000 would keep it three quar
 
 A draft also waits for the slowest of its slices' leaders. Asking another replica after a while was not tried.
 
+## The epochs' own messages and syncs
+
+They were **not cut.** Six nodes at 130,000 events a second of field traffic, with 24 spread tenants, sent 27.9 messages and made 4.4 syncs for 1,000 events. Sockets, polls, Raft and the log's
+writes came to about 2.9 µs of 13.6 in one profile. They go by the tick and not by the event, so at 400,000 that would be about 1 µs, of which epochs cause just over half.
+
+A tick has three bursts: epochs' entries, their write sets, and collectors' entries. Either of the first two could join the third, which by this arithmetic saves 0.2 to 0.3 µs.
+Both were [tried before](spread-in-real-nodes.md#when-epochs-begin) without a confirmed gain, and both make deliveries later, for which default lookups wait. A run to count them again was lost to an overloaded machine.
+
 ## Checks
 
 `OverlappingDeliveriesTest` has a round trip of 10 ms on simulated time, with lost and overtaken write sets, and at level 2. It fails if a held write set is never released,
