@@ -21,7 +21,7 @@ the model runs its second replica without the shortcut.
 | `RulesBenchmark` | 3,973, 4,281 | 2,875, 2,831, 2,582, 2,491 |
 | `ApplyBenchmark` | 3,683, 3,059 | 2,571, 2,189 |
 
-These ran on a busy machine, and did not alternate. [The figures for whole nodes](real-mix.md#results) do.
+These ran on a busy machine, and did not alternate. There are also [some figures for whole nodes](real-mix.md#results).
 About half of what remains is in the tables.
 
 ## Do the tests hold each guard?
