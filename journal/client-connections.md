@@ -23,7 +23,7 @@ Only the last was built.
 | Option | Why not |
 |---|---|
 | A new `HttpClient` after each failure, with addresses in place of names | Java 17 cannot close the old one. An address in the URL needs a forbidden `Host` header, and a check of the name by hand |
-| OkHttp | It tries all addresses and can empty its pool. But it brings Kotlin's library and Okio to every application and to each command's start, and repeats requests by itself, which the client's rules about doubt forbid |
+| OkHttp | It tries all addresses and can empty its pool. But it brings Kotlin's library and Okio to every application and to each command's start |
 | Apache HttpClient 5 | It has the same control, at the price of a logging facade and a second set of retries and time limits to turn off |
 | Netty, which the nodes use | Seven jars and an event loop for a library that has never needed closing |
 | HTTP written by hand | Proxies answer in chunks, and in ways that a node never does |

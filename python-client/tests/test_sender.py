@@ -131,7 +131,7 @@ def handed_back(seen: Seen) -> Reply:
 def test_overload_is_waited_out_for_longer_than_retries_last_and_told_of(
     stubs: Stubs, caplog: pytest.LogCaptureFixture
 ) -> None:
-    calm = monotonic() + 3
+    calm = monotonic() + 8
     log: list[int] = []
 
     def script(seen: Seen) -> Reply:
@@ -141,7 +141,7 @@ def test_overload_is_waited_out_for_longer_than_retries_last_and_told_of(
         return saved(seen)
 
     stub = stubs(script)
-    with Client(stub.url, "key", retry_for=2).sender(on_refused=print) as sender:
+    with Client(stub.url, "key", retry_for=6).sender(on_refused=print) as sender:
         for n in range(1000):
             sender.add("shop", link(n))
     assert log == list(range(1000))

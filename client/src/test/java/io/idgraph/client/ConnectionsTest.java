@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -109,15 +110,16 @@ class ConnectionsTest {
     }
 
     @Test
+    @Tag("long")
     void aLongPollThatAProxyCutsIsAskedAgainWithLessWaitAndSpendsNoRetries() {
         node.behaviour = call -> {
-            if (waitOf(call) > 1) {
-                Thread.sleep(2_100);
+            if (waitOf(call) >= 6) {
+                Thread.sleep(6_100);
                 return new Reply(504, "<html>", "0", false);
             }
             return Reply.ok("{}");
         };
-        IdgraphClient client = node.client().retryFor(Duration.ofSeconds(2)).build();
+        IdgraphClient client = node.client().retryFor(Duration.ofSeconds(6)).build();
 
         client.changes(Map.of("shop", "0"), 10, Duration.ofSeconds(20));
         client.tenant("shop").changes(0, Duration.ofSeconds(25));

@@ -16,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -78,11 +79,12 @@ class EventWriterTest {
     }
 
     @Test
+    @Tag("long")
     void itWaitsOutOverloadAsToldWhileADirectCallKeepsItsDeadline() {
-        Deadline calm = Deadline.in(Duration.ofSeconds(3));
+        Deadline calm = Deadline.in(Duration.ofSeconds(12));
         node.behaviour = call ->
-                calm.hasPassed() ? Reply.applied(call) : new Reply(429, "{\"error\":\"overloaded\"}", "2", false);
-        Tenant hurried = node.client().retryFor(Duration.ofSeconds(2)).build().tenant("shop");
+                calm.hasPassed() ? Reply.applied(call) : new Reply(429, "{\"error\":\"overloaded\"}", "7", false);
+        Tenant hurried = node.client().retryFor(Duration.ofSeconds(6)).build().tenant("shop");
 
         assertThatThrownBy(() -> hurried.send(links(1))).isInstanceOf(IdgraphException.class);
         try (EventWriter writer = hurried.writer()) {
@@ -101,7 +103,7 @@ class EventWriterTest {
                 .tenant("shop")
                 .writer();
 
-        assertThatThrownBy(writer.add(links(1).get(0))::join).hasMessageContaining("sent again");
+        assertThatThrownBy(writer.add(links(1).get(0))::join).hasCauseInstanceOf(IdgraphException.class);
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -180,14 +181,15 @@ class MultiTenantWriterTest {
     }
 
     @Test
+    @Tag("long")
     void overloadIsWaitedOutForLongerThanRetriesLastAndToldOf() {
-        Deadline calm = Deadline.in(Duration.ofSeconds(3));
+        Deadline calm = Deadline.in(Duration.ofSeconds(8));
         node.behaviour = call -> calm.hasPassed() || node.calls.size() % 3 == 0
                 ? save(call, tenant -> !calm.hasPassed())
                 : Reply.error(429, "overloaded");
         var told = new AtomicBoolean();
         IdgraphClient client = node.client()
-                .retryFor(Duration.ofSeconds(2))
+                .retryFor(Duration.ofSeconds(6))
                 .onRetry(failure -> told.set(failure.code().equals("overloaded")))
                 .build();
 
