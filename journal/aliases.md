@@ -45,6 +45,10 @@ create it again, alone, which was thought harmless. The simulator's check of Onc
 for it showed worse: the new member knew nothing of its former partner, so the retraction was not even read, and the pair linked.
 Now an alias's retraction is always read once anything expires, and only a pair that counts creates an alias.
 
+Three more seeds of the next hundred broke Once in another way. A pair that was held as `alias_taken` ends when a link finds both its
+ends in one profile, and a redelivery did that too. It now takes a link above the pair's mark. The model agreed with the rules both
+times, so comparing them could find neither bug. That comparison now also redelivers old links.
+
 ## Left as it is
 
 - An expiry cannot read the other end of an alias's held pair, so such an alias stays, alone.

@@ -409,8 +409,7 @@ public final class Model {
         List<Pair> pairs = new ArrayList<>(event.op() == Op.RETRY ? allPairs : pairsTried(allPairs, named));
         for (Pair pair : List.copyOf(pairs)) {
             if (claims.keepsOnlyAMark(pair, event)) {
-                pairs.remove(pair);
-                continue;
+                pairs.removeIf(each -> each.equals(pair) && claims.find(pair) == null); continue;
             }
             switch (event.op()) {
                 case LINK -> claims.link(pair, event, named.getFirst());
