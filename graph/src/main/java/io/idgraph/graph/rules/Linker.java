@@ -173,8 +173,10 @@ final class Linker {
 
     /** An alias's further pair within its profile must not link when it is redelivered after a split or an unlink. */
     private Claim keepOnlyMark(EventCursor event, End a, End b, @Nullable Claim held) {
-        if (held != null && event.op() == Op.LINK && event.ts() <= held.mark()) { return held; }
-PairRecord past = claims.retraction(a, b, held);
+        if (held != null && event.op() == Op.LINK && event.ts() <= held.mark()) {
+            return held;
+        }
+        PairRecord past = claims.retraction(a, b, held);
         long mark =
                 Math.max(held == null ? past.mark() : held.mark(), event.op().sees() ? event.ts() : Marks.NONE);
         if (held != null || mark > past.mark()) {

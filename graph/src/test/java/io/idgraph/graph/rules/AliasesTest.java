@@ -34,8 +34,11 @@ class AliasesTest {
             Households households = new Households(seed, false);
             comparison.setPolicy(roomy(households.anyPolicy()).withAliasTypes(ALIASES));
             List<Event> log = new ArrayList<>();
-for (int step = 0; step < 100; step++) { log.add(withAliases(next(households, comparison, step))); comparison.apply(List.of(log.getLast())); comparison.repair();
-redeliver(log, comparison);
+            for (int step = 0; step < 100; step++) {
+                log.add(withAliases(next(households, comparison, step)));
+                comparison.apply(List.of(log.getLast()));
+                comparison.repair();
+                redeliver(log, comparison);
                 comparison.compareReads(households.identifier(), anyAlias());
                 if (random.nextInt(30) == 0) {
                     comparison.compareState();
@@ -97,14 +100,22 @@ redeliver(log, comparison);
         }
     }
 
-    private void redeliver(List<Event> log, ModelComparison comparison) { Event event = log.get(random.nextInt(log.size()));
-// The households' reverts put confirmed pairs in doubt too, which such a link rightly ends.
-if (event.op() == Op.LINK && !event.confirmed()) { int held = comparison.model.heldCount();
-comparison.apply(List.of(event));
-assertThat(comparison.model.lastChanges()).as("%s again after %s", event, log).isEmpty();
-assertThat(comparison.model.heldCount()).as("%s again after %s", event, log).isEqualTo(held); } }
+    private void redeliver(List<Event> log, ModelComparison comparison) {
+        Event event = log.get(random.nextInt(log.size()));
+        // The households' reverts put confirmed pairs in doubt too, which such a link rightly ends.
+        if (event.op() == Op.LINK && !event.confirmed()) {
+            int held = comparison.model.heldCount();
+            comparison.apply(List.of(event));
+            assertThat(comparison.model.lastChanges())
+                    .as("%s again after %s", event, log)
+                    .isEmpty();
+            assertThat(comparison.model.heldCount())
+                    .as("%s again after %s", event, log)
+                    .isEqualTo(held);
+        }
+    }
 
-/** A sweep names the held partners that it finds, which include aliases. */
+    /** A sweep names the held partners that it finds, which include aliases. */
     private static void apply(Event event, ModelComparison comparison) {
         comparison.apply(List.of(event));
         for (String left :

@@ -181,8 +181,12 @@ final class Claims {
         if (!pair.hasAlias() || pair.isApart()) {
             return false;
         }
-        if (claim != null && event.op() == Op.LINK && event.ts() <= claim.mark) { return true; }
-Retraction last = retractionOf(keys); long mark = Math.max( claim == null ? last.mark() : claim.mark, event.op() == Op.RETRY ? Long.MIN_VALUE : event.ts());
+        if (claim != null && event.op() == Op.LINK && event.ts() <= claim.mark) {
+            return true;
+        }
+        Retraction last = retractionOf(keys);
+        long mark = Math.max(
+                claim == null ? last.mark() : claim.mark, event.op() == Op.RETRY ? Long.MIN_VALUE : event.ts());
         retractions.put(keys, new Retraction(mark, last.date(), last.counted() || claim != null, false));
         if (claim != null) {
             delete(claim);

@@ -409,7 +409,8 @@ public final class Model {
         List<Pair> pairs = new ArrayList<>(event.op() == Op.RETRY ? allPairs : pairsTried(allPairs, named));
         for (Pair pair : List.copyOf(pairs)) {
             if (claims.keepsOnlyAMark(pair, event)) {
-                pairs.removeIf(each -> each.equals(pair) && claims.find(pair) == null); continue;
+                pairs.removeIf(each -> each.equals(pair) && claims.find(pair) == null);
+                continue;
             }
             switch (event.op()) {
                 case LINK -> claims.link(pair, event, named.getFirst());
