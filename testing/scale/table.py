@@ -135,7 +135,8 @@ class Phase:
         )
         shares["Sending: the node's system calls"] = sum(total(rates, name, " system") for name in serving)
         shares["Sending: trunk threads"] = running(rates, "thread trunk")
-        shares["Sending: the tunnel"] = running(rates, f"process {self.tunnel} ")
+        shares["Sending: the tunnel"] = sum(running(rates, f"process {name} ") for name in self.tunnel)
+        shares["Sending and disk: kernel threads"] = running(rates, "process kernel ")
         shares["Disk: the node's threads"] = running(rates, "thread disk")
         resting = {
             "Disk: idle until it answers": "iowait",
@@ -143,7 +144,7 @@ class Phase:
             "Waiting: for work": "idle",
         }
         shares |= {name: rates[f"cpu {state}"] for name, state in resting.items()}
-        return shares | {"Kernel threads, sampler and the rest": total(rates, "cpu ") - sum(shares.values())}
+        return shares | {"The sampler and the rest": total(rates, "cpu ") - sum(shares.values())}
 
     def show_time(self) -> None:
         end = min(self.end, self.finished_by(0.9))
@@ -225,7 +226,7 @@ def main() -> None:
     parser.add_argument("--skip", type=int, default=0, metavar="SECONDS", help="leave out its start")
     parser.add_argument("--until", type=int, metavar="SECONDS", help="leave out what came later")
     parser.add_argument("--step", type=int, default=30, metavar="SECONDS", help="of the last table")
-    parser.add_argument("--tunnel", metavar="PROGRAM", help="a program that carries the machines' traffic")
+    parser.add_argument("--tunnel", nargs="+", default=[], metavar="PROGRAM", help="programs that carry the machines' traffic")
     arguments = parser.parse_args()
     phase = Phase(arguments)
     phase.show_progress()

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Chooses the node for each request, from routes that another thread renews. */
@@ -51,7 +52,14 @@ final class Router {
 
     void renew() {
         take(api.send(anyNode(), Request.routes(), RENEWAL_TIME));
-        silent.removeIf(node -> api.send(node, Request.routes(), RENEWAL_TIME).isOk());
+        // All at once: in turn, a few slow nodes kept dozens of well ones avoided for half a minute.
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            silent.forEach(node -> threads.execute(() -> {
+                if (api.send(node, Request.routes(), RENEWAL_TIME).isOk()) {
+                    silent.remove(node);
+                }
+            }));
+        }
     }
 
     /** Until a renewal finds it well, as a load balancer would. */
