@@ -139,7 +139,7 @@ public final class PackedProfile {
         return headLength(form(record, offset));
     }
 
-    private static int headLength(int form) {
+    public static int headLength(int form) {
         return seenStart(form) + (hasSeen(form) ? SEEN_BYTES * size(form) : 0);
     }
 

@@ -18,7 +18,6 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.RecordView;
 import io.idgraph.graph.table.RepeatCache;
 import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.LittleEndian;
 import java.util.Objects;
 
 /**
@@ -33,7 +32,6 @@ public final class Repeats {
     private final RepeatCache.Entry packed = new RepeatCache.Entry();
 
     private final RecordView record = packed.record;
-    private final byte[] start = new byte[Long.BYTES];
 
     /** Of a repeat within a live profile. */
     private boolean marksRise;
@@ -119,8 +117,7 @@ public final class Repeats {
     }
 
     private void rememberViewed(Slice slice, Scouted link) {
-        LittleEndian.putLong(start, 0, record.word(0));
-        int headBytes = PackedProfile.headLength(start, 0);
+        int headBytes = PackedProfile.headLength(PackedProfile.form(record));
         slice.rememberRepeat(link.firstHash, link.secondHash, headBytes, packed);
     }
 
