@@ -65,7 +65,7 @@ public final class Door {
     public record Bounds(long least, long most) {
         private static final long MIB = 1 << 20;
 
-        /** @param requestBytesMax the memory that all requests may take */
+        /** For a node of these cores, whose requests may take this much memory in all. */
         public static Bounds of(int cores, long requestBytesMax) {
             long most = Math.min(8 * MIB * Math.max(2, cores), requestBytesMax / 4);
             return new Bounds(Math.min(most, Math.max(6 * MIB, cores * MIB)), most);

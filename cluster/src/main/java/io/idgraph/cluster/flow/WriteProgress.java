@@ -8,6 +8,8 @@ public interface WriteProgress {
     WriteProgress UNHEARD = (_, _, _) -> {};
 
     /**
+     * Some of the write's events have ended.
+     *
      * @param failure null if they are saved
      * @param withheldMillis how much later their shard returns their credit
      */

@@ -16,7 +16,7 @@ public final class EffectiveLog {
 
     private EffectiveLog() {}
 
-    /** @param lastPosition that of the last row */
+    /** Adds rows to the tenant's history. The last of them has the given position. */
     public static void append(History history, int tenant, byte[] rows, long lastPosition, int recordBytesWanted) {
         var in = new ByteReader(rows);
         while (in.hasMore()) {

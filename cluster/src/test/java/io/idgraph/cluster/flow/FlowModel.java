@@ -152,7 +152,7 @@ final class FlowModel {
         ticket.sending(Arrays.stream(events).sum());
         int largest = IntStream.range(0, TENANTS)
                 .boxed()
-                .max(Comparator.comparing(tenant -> events[tenant]))
+                .max(Comparator.comparingLong(tenant -> events[tenant]))
                 .orElseThrow();
         boolean isLargestAdmitted = ticket.admitsLargestPart("t" + largest, events[largest]);
         long patience = sender.tenant() == null ? ShardCredit.SHARED_PATIENCE_MILLIS : ShardCredit.OWN_PATIENCE_MILLIS;

@@ -127,7 +127,7 @@ final class MeteredCluster {
             List<Part> unsaved = new ArrayList<>();
             List<CompletableFuture<?>> writes = new ArrayList<>();
             Part largest = parts.stream()
-                    .max(Comparator.comparing(part -> part.events().count()))
+                    .max(Comparator.comparingInt(part -> part.events().count()))
                     .orElseThrow();
             if (!ticket.admitsLargestPart(
                     largest.tenant().name(), largest.events().count())) {

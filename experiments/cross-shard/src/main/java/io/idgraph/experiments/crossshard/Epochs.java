@@ -1,7 +1,5 @@
 package io.idgraph.experiments.crossshard;
 
-import io.idgraph.node.Node;
-import io.idgraph.node.NodeSettings;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -9,6 +7,8 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.node.Node;
+import io.idgraph.node.NodeSettings;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
