@@ -82,15 +82,16 @@ class AuditTest {
         assertThat(listAll("n1", 10)).containsExactly(first, second);
     }
 
-    /** The last two nodes are new, so one of them can leave before it has a replica to wait for. */
+    /** With a file for each day and slow disks, the entries take longer to move than the replicas. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void entriesOutlastBothNodesThatHadThem(int loops) {
         start(1, 5, loops);
-        List<AuditEntry> saved = IntStream.range(0, 150)
-                .mapToObj(i -> save("n3", Kind.CHANGES, entry(i - 150)))
+        List<AuditEntry> saved = IntStream.range(0, 390)
+                .mapToObj(i -> save("n3", Kind.CHANGES, entry(i - 390)))
                 .toList();
 
+        cluster.nodeMachines().forEach(machine -> machine.drive().setSyncMicros(40_000, 40_000));
         for (String node : List.of("n3", "n4")) {
             cluster.world.await(cluster.administration("n0").decommission(node), TestCluster.CALL_MILLIS);
         }
