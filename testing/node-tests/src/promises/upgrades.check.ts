@@ -55,9 +55,9 @@ test("five nodes are upgraded again and again, and fail as each upgrade is final
   };
   const finalize = (node: number) =>
     send(`${nodes.url(node)}/v1/cluster/upgrade/finalize`, nodes.key, { method: "POST" });
-  const finish = async () => {
+  const finish = async (living = nodes.size) => {
     await nodes.awaitHealth();
-    await succeeded(nodes.operate(below(nodes.size), "upgrade", "finalize"));
+    await succeeded(nodes.operate(below(living), "upgrade", "finalize"));
     assert.equal((await nodes.view()).level, level);
   };
 
@@ -111,7 +111,7 @@ test("five nodes are upgraded again and again, and fail as each upgrade is final
     await nodes.kill(4);
     assert.equal((await nodes.operate(0, "upgrade", "finalize")).code, 1);
     await succeeded(nodes.operate(0, "decommission", "node-4", "--dead"));
-    await finish();
+    await finish(4);
     await rm(nodes.data(4), { recursive: true });
     await start(4);
   });
