@@ -47,9 +47,10 @@ The study's prototype, one run a figure:
 
 - **Twice the quickest write** was to leave room for spread tenants. At the least credit a queue looks like distance, so the
   model's floods then waited 1.1 s in the cluster, and not under 0.7.
-- **Lateness was judged beside the quickest shard.** On three nodes of one core, floods then had 110,000 to 430,000 events a
-  second parsed and handed back, while the door stood open. With the plain mean, one slow shard raised the mean and hid itself. It is
-  now the geometric mean, and a refused part keeps its credit for a quarter of that. Six later floods handed back 1,000 to 145,000.
+- **Lateness was judged beside the quickest shard.** On three cold nodes of one core, floods then had 110,000 to 430,000 events a
+  second parsed and handed back, while the door stood open. Warm ones had up to 13,000, or 195,000 with a larger credit. With the plain mean, one slow shard raised the mean and hid itself. It is
+  now the geometric mean, and a refused part keeps its credit for a quarter of that. The model shows the gain, but real
+  nodes have not: six later floods handed back 1,000 to 145,000.
 - **A late shard was well as soon as its calls had ended.** In the model it then took a burst of retries, which filled the door, and
   the probe was a retry too. Nothing was admitted for 2 s. Lateness now lasts a second.
 - **A flooding tenant could hold as much as its neighbours,** who then got 153,000 of their 184,000 events a second saved. One that sends
