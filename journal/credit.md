@@ -43,6 +43,31 @@ The study's prototype, one run a figure:
 
 `WriteWindow`, `WriteShedder`, `WriteTicket`, `PaceShares`, `NODE_IS_BEHIND` and the flood rules of the readers' queue are gone.
 
+## Before and after
+
+Six nodes of two cores had a machine to themselves, and the two builds took turns, three runs each. They differed only in the
+flow control and the 4 MiB that a tenant may have proposed. Each figure is of 6 seconds, on nodes under two minutes old. The
+rates are multiples of 700,000 events a second, which was 0.5.1's peak on another machine. Cooperating senders block, join their
+lookups, and resend a flooding tenant's events on its own path. No checked answer was wrong.
+
+| Trial | Senders | Before | After | Aim |
+|---|---|---|---|---|
+| Twice the rate: thousands saved | Plain | 326, 572, 492 | 548, 496, 612 | 595 |
+| | Cooperating | 735, 756, 803 | 728, 897, 875 | 700 |
+| Its lookup p99, ms | Plain | 3,097, 1,689, 1,549 | 1,302, 355, 89 | 100 |
+| | Cooperating | 422, 274, 211 | 597, 126, 163 | 25 |
+| One tenant floods the shared requests: neighbours' events saved, % | Plain | 13, 46, 53 | 103, 73, 93 | 90 |
+| | Cooperating | 111, 94, 100 | 98, 92, 98 | 100 |
+| Their ack p99, s | Plain | 6.8, 6.2, 7.4 | 4.0, 1.8, 2.0 | 1 |
+| | Cooperating | 6.8, 7.4, 8.0 | 0.6, 1.0, 0.8 | 0.5 |
+| Its lookup p99, ms | Plain | 4, 8, 14 | 274, 63, 89 | |
+| Full collections on all nodes, in a run | | 0, 4, 2 | 3, 1, 1 | 0 |
+
+The neighbours' gain is clear. That of a general flood lies within the noise, and most aims are missed. **Lookups got slower beside
+a plain flooding tenant,** probably because 2.2 million events a second are now parsed to be handed back, where most were refused
+unread along with their neighbours'. Full collections remain, and what is promoted has not been measured. Slow and killed nodes,
+pauses and recovery were not compared.
+
 ## What went wrong on the way
 
 - **Twice the quickest write** was to leave room for spread tenants. At the least credit a queue looks like distance, so the
