@@ -15,7 +15,7 @@ final class BaseLatency {
     private long windowEndsAt = Long.MIN_VALUE;
     private boolean hasStandingQueue;
 
-    /** @param isQueueKnown whether the caller keeps the cluster's queues filled, so that the sample can only lower the result */
+    /** While the caller is known to keep the cluster's queues filled, a sample can only lower the result. */
     void add(long tookMillis, boolean isQueueKnown, long now) {
         leastInWindow = Math.min(leastInWindow, tookMillis);
         hasStandingQueue |= isQueueKnown;

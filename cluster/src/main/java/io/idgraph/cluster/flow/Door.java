@@ -94,7 +94,7 @@ public final class Door {
         }
     }
 
-    /** @param afterPause runs a task {@link #CHECK_MILLIS} later */
+    /** {@code afterPause} runs a task {@link #CHECK_MILLIS} later */
     public Door(Bounds bounds, LongSupplier millis, Executor afterPause) {
         this.bounds = bounds;
         this.clock = millis;

@@ -7,7 +7,7 @@ final class Majority {
     private @Nullable String candidate;
     private long lead;
 
-    /** @param leadMax a longer lead would outlast its flood */
+    /** The lead is bounded, or it would outlast its flood. */
     void count(String tenant, long ownBytes, long otherBytes, long leadMax) {
         if (lead == 0) {
             candidate = tenant;

@@ -10,6 +10,8 @@ public interface WriteProgress {
     /**
      * Some of the write's events have ended.
      *
+     * Hears that so many events have ended.
+     *
      * @param failure null if they are saved
      * @param withheldMillis how much later their shard returns their credit
      */
