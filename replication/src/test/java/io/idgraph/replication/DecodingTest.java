@@ -163,6 +163,8 @@ class DecodingTest {
         cluster.machine("d").kill();
         cluster.world.runFor(6_000);
         cluster.sendAs("d", "c", new Message.WordRequest(1, List.of("b", "c", "d")));
+        cluster.sendAs("d", "c", new Message.TermsRequest(1, List.of(0, 300)));
+        cluster.world.runFor(100);
         return samples;
     }
 }
