@@ -46,6 +46,9 @@ and the nodes shared the client's two, so these are high. The changes were measu
 | The collector | 3.2 | 1.3 | |
 | **Whole runs** | **50.0, 49.4** | **18.3, 19.0, 19.0** | |
 
+JSON gained less, in one run each: a million native events took 19.4 s in place of 31.3, and 300,000 of Segment's 16.7 in place of 26.2.
+Neither has been profiled since.
+
 A hundred rows take 2.8 s, and took 4.2. Ten million rows of another shape (quoted, with semicolons, devices and cards, so that the sort spills) took
 123 s in a heap of 512 MB, or 12 µs a row.
 
