@@ -36,6 +36,9 @@ public final class Door {
     /** With fewer, the parser, the disks and the rules would each wait for the others. */
     private static final int REQUESTS_MIN = 3;
 
+    /** A line whose first request is refused after so long is refused whole, or it would still be full when its flood ends. */
+    private static final long FLOODED_MILLIS = 3_000;
+
     private final Bounds bounds;
     private final LongSupplier clock;
     private final Executor afterPause;
@@ -80,7 +83,7 @@ public final class Door {
      */
     public record Sender(String account, @Nullable String tenant) {}
 
-    private record Waiter(long bytes, long until, CompletableFuture<Ticket> ticket) {}
+    private record Waiter(long bytes, long since, long until, CompletableFuture<Ticket> ticket) {}
 
     private record Withheld(Ticket ticket, long bytes, boolean wasSaved, long until) {}
 
@@ -143,7 +146,7 @@ public final class Door {
         if (atOnce != null) {
             return CompletableFuture.completedFuture(atOnce);
         }
-        var waiter = new Waiter(bytes, clock.getAsLong() + patienceMillis, new CompletableFuture<>());
+        var waiter = new Waiter(bytes, clock.getAsLong(), clock.getAsLong() + patienceMillis, new CompletableFuture<>());
         Line line = lineOf(sender);
         join.accept(line.waiters, waiter);
         waitingBytes += bytes;
@@ -260,8 +263,10 @@ public final class Door {
 
     private void refuseLate(Line line, long now, List<Runnable> news) {
 
+        Waiter first = line.waiters.element();
+        boolean isFlooded = first.until < now && now - first.since > FLOODED_MILLIS;
         line.waiters.removeIf(waiter -> {
-            boolean isLate = waiter.until < now;
+            boolean isLate = isFlooded || waiter.until < now;
             if (isLate) {
                 waitingBytes -= waiter.bytes;
                 news.add(() -> waiter.ticket.completeExceptionally(new ServiceException(
