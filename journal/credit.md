@@ -97,7 +97,11 @@ by plain senders and were still getting faster, on a busy machine.
 | The whole line refused with its oldest | 173, 194; earlier 168 | 15, 15; 15 |
 | All nodes refuse in alternate seconds | 147, 175 | 15, 13 |
 
-The warm runs do not differ beyond the noise, since retries mix the stretches again. So the door keeps the order.
+The warm runs do not differ beyond the noise, since retries mix the stretches again. So neither gains throughput.
+
+The first way was taken all the same, for recovery. A line that loses only its late requests is still 3.5 s long when the
+flood ends, and `OverloadTest`'s flood from many collectors then had writes of 16 s, 20 s later. The door now refuses an account's
+whole line once its first request has waited over 3 s in vain, and that test passes unchanged. The floods above were timed without this.
 
 ## What stays
 

@@ -146,7 +146,8 @@ public final class Door {
         if (atOnce != null) {
             return CompletableFuture.completedFuture(atOnce);
         }
-        var waiter = new Waiter(bytes, clock.getAsLong(), clock.getAsLong() + patienceMillis, new CompletableFuture<>());
+        var waiter =
+                new Waiter(bytes, clock.getAsLong(), clock.getAsLong() + patienceMillis, new CompletableFuture<>());
         Line line = lineOf(sender);
         join.accept(line.waiters, waiter);
         waitingBytes += bytes;
@@ -262,9 +263,8 @@ public final class Door {
     }
 
     private void refuseLate(Line line, long now, List<Runnable> news) {
-
-        Waiter first = line.waiters.element();
-        boolean isFlooded = first.until < now && now - first.since > FLOODED_MILLIS;
+        Waiter first = line.waiters.peek();
+        boolean isFlooded = first != null && first.until < now && now - first.since > FLOODED_MILLIS;
         line.waiters.removeIf(waiter -> {
             boolean isLate = isFlooded || waiter.until < now;
             if (isLate) {

@@ -312,6 +312,23 @@ class FlowControlTest {
     }
 
     @Test
+    void aLineWhoseFirstRequestWaitedSecondsInVainIsRefusedWhole() {
+        List<Door.Ticket> full = fillBeyondAnyOverdraft();
+        CompletableFuture<Door.Ticket> first = door.enter(COLLECTOR, MIB, 3_500);
+        model.run(2);
+        CompletableFuture<Door.Ticket> behind = door.enter(COLLECTOR, MIB, 3_500);
+        CompletableFuture<Door.Ticket> ofAnother = door.enter(new Door.Sender("another", null), MIB, 3_500);
+
+        model.run(2);
+
+        assertThat(first).isCompletedExceptionally();
+        assertThat(ServiceException.of(behind.exceptionNow()).failure()).isEqualTo(Failure.OVERLOADED);
+        assertThat(ofAnother).isNotDone();
+        full.forEach(Door.Ticket::close);
+        ofAnother.resultNow().close();
+    }
+
+    @Test
     void creditOutlivesAnEarlyAnswer() {
         Door.Ticket ticket = door.enterAhead(COLLECTOR, MIB);
         var writes = new CompletableFuture<Void>();

@@ -50,10 +50,15 @@ public final class PlantedBugs {
         try {
             test.invoke(instance, Stream.of(call).skip(1).map(Integer::valueOf).toArray());
         } catch (InvocationTargetException e) {
+            try {
+                runAll("AfterEach", instance);
+            } catch (InvocationTargetException afterwards) {
+                // As in JUnit: a test that stopped halfway may leave things that its clean-up objects to.
+                e.getTargetException().addSuppressed(afterwards.getTargetException());
+            }
             return e.getTargetException();
-        } finally {
-            runAll("AfterEach", instance);
         }
+        runAll("AfterEach", instance);
         throw new AssertionError(call[0] + " passes with " + bug.getFileName());
     }
 
