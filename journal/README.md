@@ -49,6 +49,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [epoch-pace-and-size](epoch-pace-and-size.md): how often epochs start, and how large they are.
 - [spread-cost](spread-cost.md): where a spread write's CPU time goes.
 - [spread-in-real-nodes](spread-in-real-nodes.md): a profile of each stage, and when drafts begin.
+- [overlapping-deliveries](overlapping-deliveries.md): several epochs on their way to the slices at once.
 
 ## The cost of writes
 
@@ -65,6 +66,9 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [tiny-batches](tiny-batches.md): the rules on two or three events at a time.
 - [rows-and-hints](rows-and-hints.md): hiding cache misses across tenants.
 - [cheaper-history](cheaper-history.md): the cost of keeping the log and changes.
+- [exact-repeats](exact-repeats.md): why repeats keep exact marks, and a cache of where they lie.
+- [plain-links](plain-links.md): new links without unpacking their profiles.
+- [real-mix](real-mix.md): the cost of a shop's real traffic.
 
 ## Lookups
 
@@ -75,6 +79,9 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [http-cost](http-cost.md): the HTTP layer's share of that.
 - [lookup-thread](lookup-thread.md): reading the tables from another thread.
 - [lookup-tail](lookup-tail.md): what sets the p99.
+- [pipelined-lookups](pipelined-lookups.md): many lookups on one connection, without objects.
+- [shared-read-barrier](shared-read-barrier.md): one barrier for many default lookups.
+- [typed-lookups](typed-lookups.md): members by type, and keys that see only some.
 - [shared-questions](shared-questions.md): lookups that wait, and what a flood does to them.
 - [lookup-floor](lookup-floor.md): the least that a lookup can cost, a late driver, and default lookups on several loops.
 
@@ -123,6 +130,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [loops-and-admission](loops-and-admission.md): whom to charge for a request of many tenants.
 - [collapse](collapse.md): why the cluster stayed behind after a hiccup.
 - [write-window](write-window.md): admitting only what the cluster can save.
+- [credit](credit.md): flow control from shard to source.
+- [senders-under-overload](senders-under-overload.md): floods through the real clients.
 - [quotas](quotas.md): one token bucket at each tenant's home.
 
 ## Placement and scale
@@ -133,6 +142,9 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [scaling](scaling.md): runs on up to 1,000 small machines.
 - [large-machines](large-machines.md): several loops in one node.
 - [twelve-machines](twelve-machines.md): two series of runs on twelve large machines.
+- [full-size](full-size.md): 3 billion identifiers on 96 machines, and where the time goes.
+- [large-tenants](large-tenants.md): checkpoints while catching up, and when to spread.
+- [half-broken-links](half-broken-links.md): a link that loses large packets, and a failing name server.
 - [many-tenants](many-tenants.md): 100,000 tenants.
 - [running-totals](running-totals.md): counting memory without walking every tenant.
 
@@ -153,6 +165,9 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [real-values](real-values.md): values, files and times as they really come.
 - [misleading-inputs](misleading-inputs.md): inputs that look sound and merge strangers.
 - [warehouse-files](warehouse-files.md): folders, many tenants and a flat export.
+- [moving-in](moving-in.md): Parquet, other systems' profiles, and a faster import.
+- [aliases](aliases.md): old profile IDs that keep resolving.
+- [client-connections](client-connections.md): the Java client's own connections.
 - [kafka-catch-up](kafka-catch-up.md): leaving a slow tenant's records in the topic.
 - [kafka-sink](kafka-sink.md): publishing changes exactly once.
 - [ways-in](ways-in.md): what each way in costs.
