@@ -17,7 +17,7 @@ the largest over 59 slices. No machine was chosen or replaced. The hosts are sha
 |---|---|---|
 | **It took** | **1,689 s**, or 1.43 million events a second | 600 s by design, and **saved 770 of 900 million** events. It answered 199,000 lookups a second |
 | **The limit** ([how it was counted](#the-limits)) | **85 s**, by the network. 353 s while one thread runs a tenant | **100 s** of these machines, by their CPU: about 9 million events a second |
-| **Half, 90% and all machines had finished after** | 1,487, 1,689 and 1,689 s | 4, 13 and 13 s after the offer ended |
+| **Half, 90% and all machines had finished after** | 1,487, 1,689 and 1,689 s | 3, 12 and 12 s after the offer ended |
 | **A write: typical, and the slowest 1%** | 30 and 816 ms. The largest tenant's took 433 and 900, a whole tenant's 11 to 14 and 80 to 100 | 889 ms and 10 s, where the driver gives up. The target is 250 ms |
 | **A lookup: the same** | None sent | 12 ms and 10 s. The target is 10 ms, or twice the echo's |
 | A bare TCP echo: the same | 2.1 and 22 ms | 3.8 and 68 ms |
@@ -30,7 +30,7 @@ the largest over 59 slices. No machine was chosen or replaced. The hosts are sha
 | Idle | 64.1% | 38.8% |
 | Not attributed | 1.7% | −0.8% |
 | **What they waited for** | The largest tenant's home, which had 15% of the events and 61% of the requests' time. The other tenants were paced to keep in step with it | Spread tenants' homes, which refused work. The three largest had 65% of the 1.1 billion events that were sent again. No loop ran over 44% of the time, but the busiest waited another 30 to 53% for a core |
-| **Why the last were last** | **More work, in one thread.** The last 17 machines held the largest tenant. Its leader's loop ran 67% of the time, at 3.2 µs an event, waited 13% for a core, and 20% for followers and slices | **Waiting for others, and a fault.** The last were the machines of the largest tenant, whose leader had been destroyed, and a cell with a storm of calls. The slowest lookups never left drivers that had fallen behind |
+| **Why the last were last** | **More work, in one thread.** The last 17 machines held the largest tenant. Its leader's loop ran 67% of the time, at 3.2 µs an event, waited 13% for a core, and 20% for followers and slices | **Waiting for others, and a fault.** The last were the machines of the largest tenant, whose leader had been destroyed, and a cell with a storm of calls. The slowest lookups were mostly given up, by drivers that had fallen behind |
 
 | Shorter phases | Half | 90% | All | Why the last were last |
 |---|---|---|---|---|
@@ -53,7 +53,7 @@ The CPU figures are the rooflines of the study of costs, which are estimates: 2.
 | 384 cores | 4.5 µs if new, or 2.3, and 3.3 in the tunnel. At the peak 37 more there, for a packet in and out for each lookup | 49 s | **100 s** |
 | One thread, for the largest tenant's 353 million events | 1 µs | 353 s | |
 
-The run used 67 µs of the machines' CPU for an event of the backfill, and 149 at the peak. It sent 642 and 1,040 bytes, and wrote 2,350 and 2,160 to disk.
+The run used 63 µs of the machines' CPU for an event of the backfill, and 149 at the peak. It sent 642 and 1,040 bytes, and wrote 2,350 and 2,160 to disk.
 
 ## Each target
 
@@ -66,7 +66,7 @@ The run used 67 µs of the machines' CPU for an event of the backfill, and 149 a
 | No event is given up | 128 million were, 9 million of them before the fault. So were 1.1 million lookups | Missed |
 | Rebuilt within 10 minutes, under load | 126 s | Met |
 | Each tenant's count is exact | After the backfill, all 2,400 in identifiers and profiles. After the peak, 938. The other 1,462 had events that were given up, and lay within the bounds that those allow. 88 million events had been saved twice or unacknowledged, so only one tenant's count of events was exact | Partly shown |
-| Right answers | All 120 million lookups were checked, and up to 1,000 visits a driver were read back. No node counted an internal error | Met |
+| Right answers | All 119 million answers to lookups were checked, and up to 1,000 visits a driver were read back. No node counted an internal error | Met |
 | The replicas are equal | `compare` had not ended after 216 s, when the budget did. No node logged a difference, but over the run 780 comparisons of a shard were given up, apparently as its leader changed | Not shown |
 
 ## The hard cases, worst first
@@ -75,13 +75,13 @@ The run used 67 µs of the machines' CPU for an event of the backfill, and 149 a
    ended at 115,000, and their neighbours followed. Their profile is calls for reads and writes (15 to 20% of a loop), timers (11%) and the stack traces of failed futures (9 to 10%, mostly from `ReadIndex` and `Waiters`).
    They were 8 to 12% idle, with only 10 to 13% stolen. One of their shards went from term 3 to 15 in three minutes, and six times some shard had no leader for 10 s. We infer that each lookup that a late replica cannot answer becomes calls to the home,
    which make it later. What began it is not known.
-2. **The driver made that worse,** so these waits are not the cluster's alone. It opens a connection for each request that finds none free, and closes one that is silent for 2.25 s, as 6.7 million lookups were. Nodes had 2,400 to 2,900
+2. **The driver made that worse,** so these waits are not the cluster's alone. It opens a connection for each request that finds none free, and closes one that is silent for 2.25 s, as 6.7 million lookups were. Two nodes had 2,400 and 2,900
    sockets, handshakes took a fifth of a driver's lookup thread, and the drivers were 5 s late at the p99. They also probed silent nodes one by one, so well ones stayed avoided. That is fixed. Pipelined lookups need no new connections.
-3. **The largest tenant does not catch up after a fault.** Its 225,000 events a second were saved in the seconds before. Afterwards it had 460 million refusals, although its home had three replicas again after 75 s.
-   In a rehearsal on the build before the flow control, its leader went on running epochs while almost nothing was acknowledged: 10.6 million events were run after their callers' time was up, and then sent again. Here 88 million were, over all tenants.
+3. **The largest tenant does not catch up after a fault.** Its 225,000 events a second were saved in the seconds before. Afterwards it had 430 million refusals, although its home had three replicas again after 75 s.
+   In a rehearsal on the build before the flow control, its leader went on running epochs while almost nothing was acknowledged: 10.6 million events were saved without an acknowledgment. Here 88 million were, over all tenants.
 4. **A spread tenant goes at the pace of its slowest machine, and so does every request that holds it.** With one of twelve machines 60% stolen, a tenant of 15 slices backfilled 115,000 events a second with its home's loop 39% busy.
    Most cells have a spread tenant, so at a fifth of the peak on a quarter of the machines the ack p50 was already 420 ms. Overlapping deliveries came after this build.
-5. **The planner never rests, and fills the machines that it has just emptied.** Five machines lost 25 to 47% of their time throughout. Each was emptied, and then filled again to 9 GB. The backfill saw 408 moves of a replica
+5. **The planner never rests, and fills the machines that it has just emptied.** Five machines lost 25 to 47% of their time on average. Each was all but emptied, and then filled again to 9 GB. The backfill saw 408 moves of a replica
    and 1,190 new leaders, and the peak 157 and 1,236. A minute before the backfill's end the planner moved a replica of the largest home to one of the five. `Pacer` cut the writes to 5,000 a second at worst, with a p99 of 15 s, and after 63 s the move was called off.
 6. **Packets cost more than the rules.** The tunnel alone took more than all computing at the peak, at 0.62 packets sent for an event. It also runs at a higher priority, which may be why loops wait for a core on a machine that is a third idle.
 7. **A home's loop also holds a slice, and checkpoints it.** That was 14% of the largest home's loop in the backfill, and 29% of the third largest's at the peak, in one profile each. The rules were 35% and 9%.
@@ -98,7 +98,7 @@ Machines mostly waited, so the next steps change how they coordinate. Bound the 
 | | | 225,000 a second | All saved, with an ack p99 of 220 to 700 ms. After the leader was destroyed, 6.6 million were given up |
 | 24 | 7cfa0487 | 2,400 tenants and 60 million identifiers, then 300,000 events and 26,000 lookups a second | All saved, and every count exact. Ack p99 1.05 s, lookup p99 51 ms, echo 27 |
 
-Everything took 412 core-hours, of which the full run took 387. [`testing/scale`](../testing/scale/README.md) has the commands. The peak ran on 30 drivers of 4 cores, without `--pipeline`.
+Everything took 412 core-hours, of which the full run took 387. [`testing/scale`](../testing/scale/README.md) has the commands. The peak ran on 30 drivers of 4 cores, without `--pipeline`. We collected records and took profiles during it, which cost some CPU.
 
 ## The driver
 
