@@ -22,6 +22,10 @@ for codec in ["none", "gzip", "snappy", "zstd", "lz4"]:
     pq.write_table(people, here / f"arrow-{codec}.parquet", compression=codec, row_group_size=2)
 pq.write_table(people, here / "arrow-pages-v2.parquet", data_page_version="2.0", use_dictionary=False, write_page_checksum=True)
 pq.write_table(people, here / "arrow-int96.parquet", flavor="spark")
+namesakes = pa.table({"traits": pa.nulls(3, pa.struct([("email", pa.string()), ("user_id", pa.int64())]))})
+for name in people.column_names:
+    namesakes = namesakes.append_column(name, people[name])
+pq.write_table(namesakes, here / "arrow-namesakes.parquet")
 duckdb.sql(f"COPY people TO '{here}/duckdb.parquet'")
 duckdb.sql(f"COPY people TO '{here}/duckdb-v2.parquet' (PARQUET_VERSION v2, COMPRESSION zstd)")
 duckdb.sql(

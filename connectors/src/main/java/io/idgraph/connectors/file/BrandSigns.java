@@ -138,7 +138,12 @@ final class BrandSigns {
 
     private String describe(String id, Sighting one, Sighting other) {
         return "%s has one %s under \"%s\", and on line %d another under \"%s\""
-                .formatted(id, one.others().getFirst().sort(), brandOf(one), other.line(), brandOf(other));
+                .formatted(
+                        id.replace(IdentifierTable.GROUP + ':', "the group "),
+                        one.others().getFirst().sort(),
+                        brandOf(one),
+                        other.line(),
+                        brandOf(other));
     }
 
     private String brandOf(Sighting row) {

@@ -77,9 +77,12 @@ public final class GroupedRows implements Table, Closeable {
             if (parts.isEmpty() || !parts.getLast().equals(table.partName())) {
                 parts.add(table.partName());
             }
-            Row.Unusable refused = row instanceof Row.Link link ? include(link) : (Row.Unusable) row;
+            Row.Unusable refused = row instanceof Row.Link link ? include(link, false) : (Row.Unusable) row;
             if (refused != null) {
                 store(KEY_OF_REFUSED, begin(refused).string(refused.code()).string(refused.reason()));
+                if (refused.login() != null) {
+                    include(refused.login(), true);
+                }
             }
         }
         rewind();
@@ -148,7 +151,7 @@ public final class GroupedRows implements Table, Closeable {
         return groups.poll();
     }
 
-    private Row.@Nullable Unusable include(Row.Link row) {
+    private Row.@Nullable Unusable include(Row.Link row, boolean isRefused) {
         List<String> values = new ArrayList<>(row.identifiers());
         String given = null;
         for (int i = values.size() - 1; i >= 0; i--) {
@@ -172,9 +175,9 @@ public final class GroupedRows implements Table, Closeable {
                     .varint(tenant.number)
                     .string(name)
                     .zigzag(Objects.requireNonNull(row.event().ts()))
-                    .bool(identifier != null);
-            if (identifier == null) {
-                record.string(text);
+                    .bool(identifier != null && !isRefused);
+            if (identifier == null || isRefused) {
+                record.string(identifier == null ? text : identifier.toString()).bool(isRefused);
             } else {
                 identifier.writeTo(record);
             }
@@ -196,11 +199,10 @@ public final class GroupedRows implements Table, Closeable {
             member = new Member(
                     identifier.toString(), identifier, Role.of(identifier.packed(), 0), isAlias, ts, itsPart, line);
         } else {
-            member = new Member(in.string(), null, Role.BROWSER, false, ts, itsPart, line);
+            member = new Member(in.string(), null, in.bool() ? Role.LOGIN : Role.BROWSER, false, ts, itsPart, line);
         }
         OldProfile group = into.get(name);
         if (group == null) {
-
             into.put(name, new OldProfile(tenant.name, name.group, tenant.terms, member));
         } else {
             group.add(member);

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One group of an {@link IdentifierTable}, and the links that bring it in: a star around its strongest identifier. */
@@ -21,7 +23,8 @@ final class OldProfile {
     /**
      * One row's identifier.
      *
-     * @param identifier null if a link would leave the text out
+     * @param identifier null if a link would leave the text out, or its row was refused
+     * @param role without an identifier, that of a login only if its row was refused
      */
     record Member(
             String text,
@@ -39,6 +42,7 @@ final class OldProfile {
     final String name;
     private final GroupedRows.Terms terms;
     private final Map<String, Member> byText = new HashMap<>();
+    private final Set<String> logins = new TreeSet<>();
     private final Member first;
     private boolean isTooLarge;
     private @Nullable List<Member> sorted;
@@ -52,8 +56,15 @@ final class OldProfile {
     }
 
     void add(Member member) {
-        isTooLarge |= byText.size() == PolicyChange.PROFILE_SIZE_MAX;
-        if (!isTooLarge) {
+        isTooLarge |= Math.max(byText.size(), logins.size()) == PolicyChange.PROFILE_SIZE_MAX;
+        if (isTooLarge) {
+            return;
+        }
+        boolean isLogin = member.role == Role.LOGIN;
+        if (isLogin) {
+            logins.add(member.text);
+        }
+        if (member.identifier != null || !isLogin) {
             byText.merge(member.text, member, (one, other) -> other.ts > one.ts ? other : one);
         }
     }
@@ -70,18 +81,17 @@ final class OldProfile {
 
     /** Why it is not linked, or null. */
     Row.@Nullable Unusable refusal() {
-        int logins = 0;
-        while (logins < members().size() && members().get(logins).role == Role.LOGIN) {
-            logins++;
-        }
         if (isTooLarge) {
             return refusal("several_people", "has over " + PolicyChange.PROFILE_SIZE_MAX + " identifiers");
         }
-        if (logins > terms.loginsMax()) {
+        if (logins.size() > terms.loginsMax()) {
             return refusal(
                     "several_people",
-                    "has %d logins, such as %s and %s"
-                            .formatted(logins, members().get(0).text, members().get(1).text));
+                    "has %d logins, such as %s"
+                            .formatted(
+                                    logins.size(),
+                                    String.join(
+                                            " and ", logins.stream().limit(2).toList())));
         }
         return members().isEmpty() || members().getFirst().isAlias
                 ? refusal("no_identifiers", "has no usable identifier")

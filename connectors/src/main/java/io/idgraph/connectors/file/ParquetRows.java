@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file's rows as it would a CSV file's. They are numbered from 1, and only the needed columns are decoded. */
@@ -104,8 +106,7 @@ final class ParquetRows implements HeadedRows {
             }
             if (rows == null) {
                 String[] names = read.stream().map(Read::name).toArray(String[]::new);
-                // A projection would take a name with a dot for a path.
-                decodesAll = read.stream().anyMatch(column -> column.name.contains("."));
+                decodesAll = !Arrays.stream(names).allMatch(this::canProject);
                 rows = file.buildRowReader()
                         .projection(decodesAll ? ColumnProjection.all() : ColumnProjection.columns(names))
                         .build();
@@ -131,8 +132,21 @@ final class ParquetRows implements HeadedRows {
         }
     }
 
+    /** A projection takes a name with a dot for a path, and any other for the first field of that name at any depth. */
+    private boolean canProject(String column) {
+        return !column.contains(".")
+                && file.getFileSchema().getColumns().stream()
+                                .filter(leaf -> leaf.name().equals(column))
+                                .count()
+                        == 1;
+    }
+
     /** No {@link BadFileException}, so that the checks end the import before any row is sent. */
     private IOException unreadable(Exception cause) {
-        return new IOException("cannot read " + name + " as Parquet", cause);
+        Throwable root = Stream.<Throwable>iterate(cause, Objects::nonNull, Throwable::getCause)
+                .toList()
+                .getLast();
+        return new IOException(
+                "cannot read " + name + " as Parquet: " + Objects.requireNonNullElse(root.getMessage(), root), cause);
     }
 }

@@ -4,6 +4,7 @@ import io.idgraph.client.Event;
 import io.idgraph.client.Result;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What one row of a file holds, and the line on which it starts. */
 public sealed interface Row {
@@ -47,7 +48,17 @@ public sealed interface Row {
         }
     }
 
-    record Unusable(long line, String code, String reason) implements Row {
+    /**
+     * A row that is refused.
+     *
+     * @param login its group and login, if it is a row of an {@link IdentifierTable} that has both
+     */
+    record Unusable(
+            long line, String code, String reason, @Nullable Link login) implements Row {
+        Unusable(long line, String code, String reason) {
+            this(line, code, reason, null);
+        }
+
         Unusable(long line, String reason) {
             this(line, "bad_row", reason);
         }

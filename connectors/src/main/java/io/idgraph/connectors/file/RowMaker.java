@@ -59,7 +59,47 @@ final class RowMaker {
         for (int column : tenantColumns) {
             tenants.add(cells.get(column));
         }
-        return routing.route(line, tenants, (route, brands) -> toRow(line, cells, route, brands));
+        return routing.route(line, tenants, (route, brands) -> {
+            Row row = toRow(line, cells, route, brands);
+            return identifierTable != null && row instanceof Row.Unusable refused
+                    ? new Row.Unusable(
+                            line, refused.code(), refused.reason(), loginIn(line, cells, route, identifierTable))
+                    : row;
+        });
+    }
+
+    /** A login that cannot be sent still shows that its group has one more. */
+    private Row.@Nullable Link loginIn(long line, List<String> cells, Routing.Route route, IdentifierTable table) {
+        List<String> group = new ArrayList<>();
+        List<String> identifiers = new ArrayList<>();
+        for (int i = 0; i < Math.min(cells.size(), columns.size()); i++) {
+            Column column = columns.get(i);
+            String cell = cells.get(i);
+            if (SpreadsheetCells.isMissing(cell)) {
+                continue;
+            }
+            if (IdentifierTable.GROUP.equals(column.type()) && problemWith(cell, column) == null) {
+                add(column, cell, route.repairs(), group);
+            } else if (IdentifierTable.VALUE.equals(column.type())) {
+                Column type = table.columnOf(typeNameOf(cell, cells));
+                if (type != null && "login".equals(type.type())) {
+                    add(type, valueOf(cell), route.repairs(), identifiers);
+                }
+            }
+        }
+        if (group.isEmpty() || identifiers.isEmpty()) {
+            return null;
+        }
+        identifiers.addAll(group);
+        return new Row.Link(line, route.named(), new Event("link", null, 0L, identifiers, null), Map.of(), "");
+    }
+
+    private String typeNameOf(String cell, List<String> cells) {
+        return typeColumn < 0 ? cell.substring(0, Math.max(0, cell.indexOf(':'))) : cells.get(typeColumn);
+    }
+
+    private String valueOf(String cell) {
+        return typeColumn < 0 ? cell.substring(cell.indexOf(':') + 1) : cell;
     }
 
     private Row toRow(long line, List<String> cells, Routing.Route route, Map<String, String> brands) {
@@ -78,13 +118,12 @@ final class RowMaker {
                 continue;
             }
             if (identifierTable != null && IdentifierTable.VALUE.equals(column.type())) {
-                int colon = typeColumn < 0 ? cell.indexOf(':') : -1;
-                String name = typeColumn < 0 ? cell.substring(0, Math.max(0, colon)) : cells.get(typeColumn);
+                String name = typeNameOf(cell, cells);
                 if (identifierTable.ignores(name)) {
                     continue;
                 }
                 column = identifierTable.columnOf(name);
-                cell = cell.substring(colon + 1);
+                cell = valueOf(cell);
                 if (column == null) {
                     return new Row.Unusable(line, identifierTable.problemWithType(name));
                 }

@@ -42,6 +42,9 @@ class GroupedRowsTest {
                 "g1,legacy,a/g1,cookie,c                       | cookie:c legacy:a",
                 "g1,cookie,c                                   | cookie:c",
                 "g1,login,u/g1,cookie,c/g1,login,v             | 2 several_people",
+                "g1,login,u/g1,cookie,c/g1,login,4.15556E+09   | 4 bad_row/2 several_people",
+                "g1,login,1.2E+11/g1,login,1.3E+11/g1,cookie,c | 2 bad_row/3 bad_row/2 several_people",
+                "g1,login,1.2E+11/g1,device,d/g1,cookie,c      | 2 bad_row/device:d cookie:c",
                 "g1,login,null                                 | 2 no_identifiers",
                 "null,login,u/,login,v/g1,,w/g1,a.b,x/g1,login,| 2 bad_row/3 bad_row/4 bad_row/5 bad_row/6 bad_row",
             })
@@ -57,6 +60,17 @@ class GroupedRowsTest {
 
         assertThat(read(List.of("1700000000001,cookie:c:1,7", "1700000000003,login:u,7", "1700000000002,cookie:c:1,7")))
                 .containsExactly("login:u legacy:7 @1700000000003", "login:u cookie:c:1 @1700000000002");
+    }
+
+    @Test
+    void aLoginWhoseTimeIsUnreadableCountsOnce() throws IOException {
+        header = "ts,value,id";
+        typeColumn = null;
+
+        assertThat(read(List.of(",login:u,7", "soon,login:u,7", ",cookie:c,7")))
+                .containsExactly("3 bad_row", "login:u cookie:c");
+        assertThat(read(List.of(",login:u,7", "soon,login:v,7", ",cookie:c,7")))
+                .containsExactly("3 bad_row", "2 several_people");
     }
 
     @Test

@@ -44,6 +44,7 @@ class ParquetRowsTest {
                 "arrow-lz4",
                 "arrow-pages-v2",
                 "arrow-int96",
+                "arrow-namesakes",
                 "duckdb",
                 "duckdb-v2"
             })
