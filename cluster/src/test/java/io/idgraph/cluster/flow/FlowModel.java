@@ -39,6 +39,9 @@ final class FlowModel {
     /** What the cluster can save, in requests of {@link #EVENTS}. */
     double requestsPerSecond = 50;
 
+    /** So many shards, from the first, refuse every part that they are sent. */
+    int fullShards;
+
     /** How often a sender sends again what a shard has handed back. */
     int resends;
 
@@ -184,6 +187,14 @@ final class FlowModel {
         long packed = (long) PACKED_PER_EVENT * events;
         ShardCredit.Loan loan = credit.lend(shard);
         loan.add(tenant, packed);
+        if (shard < fullShards) {
+            after(2, () -> {
+                loan.end(tenant, packed, false);
+                atEnd.run();
+                ticket.ended(events, Failure.OVERLOADED, 0);
+            });
+            return;
+        }
         long sentAt = now;
         jobs.add(new Job(events, () -> {
             long millis = now - sentAt + delayMillis[shard];
