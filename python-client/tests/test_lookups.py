@@ -98,5 +98,6 @@ def test_on_real_nodes_each_ends_as_it_would_alone(client: Client, shop: Tenant)
             return error.status, error.code
 
     alone = [ask(question) for question in questions]
+    assert alone[3:7] == [None, *[(400, "malformed")] * 3]
     with ThreadPoolExecutor(32) as threads:
         assert list(threads.map(ask, questions * 40)) == alone * 40

@@ -52,6 +52,7 @@ class _Found(msgspec.Struct):
 class _Answers(msgspec.Struct):
     profiles: list[_Found | None]
     as_of: dict[str, int]
+    invalid: frozenset[int] = frozenset()
 
 
 _ANSWERS = msgspec.json.Decoder(_Answers).decode
@@ -170,12 +171,12 @@ class _Line:
         answers = self._router.send(self._node, request, batch[0].seconds_left()).value
         if len(answers.profiles) != len(batch):
             return
-        for each, found in zip(batch, answers.profiles, strict=True):
+        for place, (each, found) in enumerate(zip(batch, answers.profiles, strict=True)):
             as_of = answers.as_of.get(each.tenant)
             if found and found.error == "unavailable":
                 self._slow_until[each.tenant] = monotonic() + SLOW_MEMORY_SECONDS
                 each.outcome = _Unanswered.LATE
-            elif as_of is None or (found and found.error):
+            elif as_of is None or (found and found.error) or place in answers.invalid:
                 each.outcome = _Unanswered.ASK_ALONE
             elif found:
                 each.outcome = Answer(Profile(found.profile_id, found.version, as_of, found.size), 0)

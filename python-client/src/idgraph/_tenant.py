@@ -90,7 +90,7 @@ class Tenant:
         at_least: int | None = None,
         deadline: float | None = None,
     ) -> Profile | None:
-        """The identifier's profile, or None if it is unknown or its value is invalid."""
+        """The identifier's profile, or None if it is unknown. An invalid one is `malformed`."""
 
         def request(position: int | None) -> Request[Profile]:
             query: Query = {"identifier": identifier, **_member_query(members, types, limit), "at_least": position}
@@ -99,13 +99,11 @@ class Tenant:
         def joined(position: int | None) -> Callable[[str, float], Answer[Profile]]:
             return partial(self._lookups.attempt, self.name, identifier, position, request(position))
 
-        has_type = ":" in identifier
-        is_plain = has_type and not members and types is None and limit is None
+        is_plain = ":" in identifier and not members and types is None and limit is None
         try:
             return self._read(request, at_least, deadline, identifier, joined if is_plain else None)
         except IdgraphError as error:
-            # A shared request does not tell the two apart.
-            if error.code == "unknown_identifier" or (has_type and error.message.startswith("invalid identifier")):
+            if error.code == "unknown_identifier":
                 return None
             raise
 

@@ -129,6 +129,8 @@ final class LocalBatch implements Application.Shortcut {
             for (int i = 0; i < places.size(); i++) {
                 if (lookups.get(places.getInt(i)).normaliseIn(normaliser)) {
                     bench.rows.add(places.getInt(i), normaliser.packed(), bench.batch);
+                } else {
+                    bench.rows.addInvalid(places.getInt(i));
                 }
             }
             Allowance allowance = tenant.allowance();

@@ -17,6 +17,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class LookupResults {
     private static final byte[] SIZE = ascii(",\"size\":");
     private static final byte[] IDENTIFIERS = ascii(",\"identifiers\":[");
     private static final byte[] AS_OF = ascii(",\"as_of\":");
+    private static final byte[] INVALID = ascii("],\"invalid\":[");
     private static final byte[] END = ascii("]}\n");
     private static final byte[] UNKNOWN_IDENTIFIER = ascii(
             "{\"error\":\"unknown_identifier\","
@@ -55,10 +57,14 @@ final class LookupResults {
 
     record Failed(HttpError error) implements Result {}
 
+    /** It has no profile either, but a client that joins lookups must tell it from an unknown one. */
+    record Invalid() implements Result {}
+
     /** Puts the profiles that batches find, a tenant at a time, in the order in which they were asked for. */
     static final class Rows {
         private final ByteWriter profiles = new ByteWriter();
         private final ByteWriter positions = new ByteWriter();
+        private final IntList invalid = new IntArrayList();
         private final int[] placesInBatch;
         private final int[] starts;
         private final int[] ends;
@@ -72,6 +78,7 @@ final class LookupResults {
 
         void begin(int newCount) {
             count = newCount;
+            invalid.clear();
             positions.resize(0);
             profiles.resize(0);
             profiles.raw(NULL);
@@ -83,6 +90,10 @@ final class LookupResults {
         void add(int place, byte[] packed, LookupBatch batch) {
             placesInBatch[batch.count()] = place;
             batch.add(packed);
+        }
+
+        void addInvalid(int place) {
+            invalid.add(place);
         }
 
         void take(LookupBatch found) {
@@ -103,6 +114,7 @@ final class LookupResults {
             int start = profiles.size();
             ByteWriter line = error.toResponse().body();
             profiles.raw(line.array(), 0, line.size() - 1);
+            invalid.removeAll(places);
             places.forEach((int place) -> {
                 starts[place] = start;
                 ends[place] = profiles.size();
@@ -122,7 +134,7 @@ final class LookupResults {
             for (int place = 0; place < count; place++) {
                 (place > 0 ? out.u8(',') : out).raw(profiles.array(), starts[place], ends[place] - starts[place]);
             }
-            return Response.of(HttpHeaderValues.APPLICATION_JSON, out.raw(END));
+            return Response.of(HttpHeaderValues.APPLICATION_JSON, writeEnd(invalid, out));
         }
     }
 
@@ -210,18 +222,33 @@ final class LookupResults {
                     out.raw(START);
                     asOf.writeTo(sink);
                     out.raw(PROFILES);
+                    IntList invalid = new IntArrayList();
                     for (int i = 0; i < results.size(); i++) {
                         if (i > 0) {
                             out.u8(',');
                         }
                         write(results.get(i), sink);
+                        if (results.get(i) instanceof Invalid) {
+                            invalid.add(i);
+                        }
                     }
-                    out.raw(END);
+                    writeEnd(invalid, out);
                 });
+    }
+
+    private static ByteWriter writeEnd(IntList invalid, ByteWriter out) {
+        if (invalid.size() > 1) {
+            invalid.unstableSort(null);
+        }
+        for (int i = 0; i < invalid.size(); i++) {
+            number(i == 0 ? out.raw(INVALID) : out.u8(','), invalid.getInt(i));
+        }
+        return out.raw(END);
     }
 
     private static void write(Result result, BodySink sink) throws IOException {
         switch (result) {
+            case Invalid _ -> sink.bytes().raw(NULL);
             case Failed(HttpError error) -> error.fields().writeTo(sink);
             case Found(ProfileView profile, long asOf) -> {
                 if (profile == null) {

@@ -146,10 +146,12 @@ final class MultiTenantLookups {
         positions.put(tenant, found.asOf());
         Iterator<@Nullable ProfileView> profiles = found.profiles().iterator();
         for (int i = 0; i < places.size(); i++) {
-            ProfileView profile = asked.get(i) == null ? null : profiles.next();
+            LookupResults.Result result = asked.get(i) == null
+                    ? new LookupResults.Invalid()
+                    : new LookupResults.Found(profiles.next(), found.asOf());
             long atLeast = lookups.get(places.getInt(i)).atLeast().orElse(0);
             results[places.getInt(i)] = atLeast <= found.asOf()
-                    ? new LookupResults.Found(profile, found.asOf())
+                    ? result
                     : new LookupResults.Failed(new HttpError(
                             409, "position_ahead", "position " + atLeast + " is beyond the end of the tenant's log"));
         }

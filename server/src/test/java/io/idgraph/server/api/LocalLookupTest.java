@@ -195,6 +195,19 @@ class LocalLookupTest {
     }
 
     @Test
+    void anAnswerForManyTenantsNamesOnlyItsOwnInvalidLookups() throws IOException {
+        String lookup = "{\"tenant\":\"t\",\"identifier\":\"%s\",\"at_least\":7}";
+        String two = "{\"lookups\":[" + lookup + "," + lookup + "]}";
+
+        for (int time = 0; time < 2; time++) {
+            client.send(request("POST", "/v1/resolve", "resolve", two.formatted("login:a", "email:none")));
+            assertThat(client.read().body()).endsWith(",null],\"invalid\":[1]}\n");
+            client.send(request("POST", "/v1/resolve", "resolve", two.formatted("login:a", "login:b")));
+            assertThat(client.read().body()).doesNotContain("invalid");
+        }
+    }
+
+    @Test
     void pipelinedAnswersKeepTheirOrderUpToABrokenHead() throws IOException {
         client.send(lookup(1) + lookup(2) + lookup(NOT_REACHED) + lookup(NOT_REACHED + 1) + "no request\r\n\r\n");
 

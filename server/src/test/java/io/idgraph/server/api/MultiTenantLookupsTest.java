@@ -49,6 +49,7 @@ class MultiTenantLookupsTest {
                 .isEqualTo(admin.get(spread + "/resolve?identifier=login:ada").ok());
         assertThat(profiles.get(2).get("error").asText()).isEqualTo("unknown_tenant");
         assertThat(List.of(profiles.get(3), profiles.get(4))).allMatch(JsonNode::isNull);
+        assertThat(answer.get("invalid")).hasToString("[3]");
         assertThat(answer.get("as_of"))
                 .isEqualTo(TestClient.json("{\"%s\": 2, \"%s\": 2}".formatted(nameOf(whole), nameOf(spread))));
     }
