@@ -19,7 +19,7 @@ shared requests. Python opened a connection for each thread's lookup, and Java t
 `import` and the Kafka source use the Java writers, and needed no change.
 
 - **`overloaded` spends no retries in a stream.** The writer waits, and tells its listener. A direct call keeps its deadline, and
-  `over_quota` its budget. A tenant whose nodes are full says `overloaded` too, so its writer waits until it has room.
+  `over_quota` its budget. So does a tenant whose nodes are full, [since a review](review-0.6.0-overload.md).
 - **The eight largest tenants that an answer hands back go on their own paths,** one request at a time, until a request has taken
   all that they had. More than eight point to a late shard, where a request for each tenant would add work, so the rest share one.
   A request that is refused whole goes again as it was.
@@ -48,7 +48,7 @@ lookups done, and a queue cannot tell such callers from independent ones. At 1,5
 | One thread, before | 172, 162, 158 | 4,600, 5,500, 5,600 |
 | One thread, now | 180, 187, 199 | 4,900, 4,700, 4,300 |
 
-A shared request does not tell an invalid value from an unknown one, so Python's `resolve` now gives `None` for both.
+A shared answer lists its invalid values, and Python asks for those again alone, to raise the node's own error.
 
 ## Floods
 

@@ -46,6 +46,8 @@ class Backlog:
         self.goes_alone = False
         # It stood out among those that a node handed back. On its own path it waits its turn, until it has caught up.
         self.is_too_busy = False
+        # Until it progresses, since a busy node also refuses it without saying so.
+        self.is_full = False
         # What they cost in a sender's buffer.
         self.held_bytes = 0
         self.not_before = 0.0
@@ -76,7 +78,7 @@ class Backlog:
         """`was_all` says whether the request had all the events that there were when it left."""
         self.is_too_busy &= not was_all
         self.limit = max(self.limit, count + (count // 4 + 1 if self._has_shrunk else count))
-        self.goes_alone = False
+        self.goes_alone = self.is_full = False
         self.is_troubled, self.give_up_at = False, None
         self.blamed = frozenset()
         self._backoff = FIRST_PAUSE_SECONDS

@@ -71,6 +71,11 @@ def may_have_acted(error: IdgraphError) -> bool:
     return leaves_doubt(error) or error.code == "set_aside"
 
 
+def is_full(error: IdgraphError) -> bool:
+    """Unlike other overload, it lasts until an operator acts. Only the message tells them apart, in every release."""
+    return error.code == "overloaded" and ("out of memory or disk" in error.message or "no room for" in error.message)
+
+
 def says_nothing_was_saved(error: IdgraphError) -> bool:
     return error.status in (408, 429)
 

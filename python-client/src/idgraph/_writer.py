@@ -13,7 +13,7 @@ from ._attempts import Attempts
 from ._backlog import Backlog, error_of, fields_of
 from ._batch import Part, next_batch
 from ._caller import Call, Caller, Kind, sleep_until
-from ._errors import IdgraphError
+from ._errors import IdgraphError, is_full
 from ._event import Event
 from ._positions import Positions
 from ._routes import Routes
@@ -208,8 +208,10 @@ class Writer:
 
     def _postpone(self, part: Part, error: IdgraphError, way: Way) -> None:
         part.backlog.attempts.failed(error)
-        is_waited_out = way.is_stream and error.code == "overloaded"
-        part.backlog.is_too_busy &= is_waited_out
+        is_overload = way.is_stream and error.code == "overloaded"
+        part.backlog.is_too_busy &= is_overload
+        part.backlog.is_full |= is_full(error)
+        is_waited_out = is_overload and not part.backlog.is_full
         pause = error.retry_after
         if error.code == "over_quota":
             # Only a smaller batch may ever pass.

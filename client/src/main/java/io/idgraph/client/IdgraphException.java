@@ -147,6 +147,12 @@ public final class IdgraphException extends RuntimeException {
         return code.equals(OVERLOADED);
     }
 
+    /** Unlike other overload, it lasts until an operator acts. Only the message tells them apart, in every release. */
+    boolean isFull() {
+        String message = String.valueOf(getMessage());
+        return isOverloaded() && (message.contains("out of memory or disk") || message.contains("no room for"));
+    }
+
     boolean isOverQuota() {
         return code.equals(OVER_QUOTA);
     }

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * Batches a stream of events for any number of tenants, in requests that they share. Thread-safe.
  *
  * <p>Each tenant's events are saved in the order they were added, also through retries. A tenant in trouble is retried
- * apart from the others, and overload is waited out for as long as it lasts. If its events fail for good, so do its later ones, and it takes no more until {@link #resume}.
+ * apart from the others, and overload is waited out for as long as it lasts, unless its nodes are full. If its events fail for good, so do its later ones, and it takes no more until {@link #resume}.
  * Futures complete on the writer's threads, so their callbacks must not call the writer.
  */
 public final class MultiTenantWriter implements AutoCloseable {

@@ -54,6 +54,9 @@ final class TenantBacklog {
     private int eventsAttempted;
     private boolean hasMetQuota;
 
+    /** Until it progresses, since a busy node also refuses it without saying so. */
+    private boolean isFull;
+
     private @Nullable Deadline giveUpAt;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
     private Trouble trouble = Trouble.NONE;
@@ -90,6 +93,7 @@ final class TenantBacklog {
     void progressed(int eventsDone, boolean wasAll) {
         eventsMax = Math.max(eventsMax, eventsDone + (hasMetQuota ? eventsDone / 4 + 1 : eventsDone));
         giveUpAt = null;
+        isFull = false;
         pauseMillis = FIRST_PAUSE_MILLIS;
         if (trouble != Trouble.TOO_BUSY || wasAll) {
             trouble = trouble.isUnavailable() ? Trouble.SLOW : Trouble.NONE;
@@ -102,7 +106,7 @@ final class TenantBacklog {
 
     /**
      * How long to wait before the next attempt, or null if it is time to give up. Overload spends none of the time for
-     * retries: to give up would only thin the stream, which makes its other events dearer.
+     * retries: to give up would only thin the stream, which makes its other events dearer. A full tenant does spend it.
      */
     @Nullable
     Duration nextPause(RetryPolicy policy, IdgraphException failure, Duration retryAfter) {
@@ -112,7 +116,8 @@ final class TenantBacklog {
         }
         Duration pause = retryAfter.plusMillis(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
         pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX);
-        if (failure.isOverloaded()) {
+        isFull |= failure.isFull();
+        if (failure.isOverloaded() && !isFull) {
             giveUpAt = null;
             return policy.allowsRetries() ? pause : null;
         }

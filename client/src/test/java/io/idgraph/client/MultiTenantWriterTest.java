@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class MultiTenantWriterTest {
@@ -202,6 +204,20 @@ class MultiTenantWriterTest {
         List<Long> inOrder = LongStream.rangeClosed(1, 10).boxed().toList();
         assertThat(logs).hasSize(30).allSatisfy((tenant, log) -> assertThat(log).isEqualTo(inOrder));
         assertThat(told).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"is out of memory or disk", "has no room for so many pairs"})
+    void aFullTenantSpendsItsRetriesAndLearnsWhy(String cause) {
+        var full = new Reply(429, "{\"error\":\"overloaded\",\"message\":\"a shard " + cause + "\"}", "70", false);
+        node.behaviour = call -> isShared(call) ? save(call, tenant -> tenant.equals("full")) : full;
+        MultiTenantWriter writer = node.client().build().writer();
+
+        CompletableFuture<Result> refused = writer.add("full", Event.link(1, "cookie:c"));
+
+        assertThat(writer.add("well", Event.link(1, "cookie:c")).join().isSaved())
+                .isTrue();
+        assertThatThrownBy(refused::get).hasMessageContaining(cause);
     }
 
     @Test

@@ -67,7 +67,7 @@ final class ImportReport implements Importer.Listener {
                 "%s: its last %,d rows may not have been saved (%s).%s",
                 tenant,
                 rows,
-                cause.code(),
+                cause.code().equals("overloaded") ? cause.getMessage() : cause.code(),
                 cause.lacksRoom() ? " Give it room, and import again." : ""));
     }
 

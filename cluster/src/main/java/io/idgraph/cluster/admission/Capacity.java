@@ -216,6 +216,7 @@ public final class Capacity {
         return group == null ? Debt.NONE : new Debt(group.paceDebtMillis());
     }
 
+    /** The clients know a full tenant by the words "out of memory or disk", or "no room for". */
     public static ServiceException outOfRoom() {
         return new ServiceException(
                 Failure.OVERLOADED,
