@@ -89,7 +89,7 @@ final class LocalBatch implements Application.Shortcut {
     private @Nullable Response ofMany(Known tenant, LookupRequest asked) {
         List<@Nullable Identifier> identifiers = asked.identifiers();
         if (!isSmall(identifiers.size(), asked.filter())
-                || (asked.spellings() != null && Pick.needsAliasTypes(LookupRequest.valid(identifiers)))) {
+                || (asked.spellings() != null && Pick.needsPolicy(LookupRequest.valid(identifiers)))) {
             return null;
         }
         bench.rows.begin(identifiers.size());
@@ -104,7 +104,7 @@ final class LocalBatch implements Application.Shortcut {
             return null;
         }
         if (asked.spellings() != null) {
-            return Pick.among(identifiers, asked.spellings(), List.of(), bench.batch.toResolution())
+            return Pick.among(identifiers, asked.spellings(), null, bench.batch.toResolution())
                     .toResponse();
         }
         bench.rows.take(bench.batch);

@@ -12,6 +12,8 @@ import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.LookupRequest;
 import io.idgraph.server.intake.MultiTenantLookupRequest;
+import io.idgraph.graph.policy.Policy;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -98,17 +100,17 @@ record LookupCalls(Tenants tenants, LongParses longParses, TableReads tables) {
                     CompletableFuture<Resolution> resolved = resolve(call, tenant, valid, asked.filter(), atLeast);
                     return spellings == null
                             ? resolved.thenApply(found -> LookupResults.of(asked.identifiers(), found, asked.members()))
-                            : resolved.thenCompose(found -> aliasTypes(call, valid)
-                                    .thenApply(aliases -> Pick.among(asked.identifiers(), spellings, aliases, found)
+                            : resolved.thenCompose(found -> policy(call, valid)
+                                    .thenApply(policy -> Pick.among(asked.identifiers(), spellings, policy, found)
                                             .toResponse()));
                 });
     }
 
-    private CompletableFuture<List<String>> aliasTypes(Call call, List<Identifier> toPickFrom) {
-        return Pick.needsAliasTypes(toPickFrom)
+    private CompletableFuture<@Nullable Policy> policy(Call call, List<Identifier> toPickFrom) {
+        return Pick.needsPolicy(toPickFrom)
                 ? tenants.onLoop(call, IdentityService::describe)
-                        .thenApply(info -> info.policy().aliasTypes())
-                : CompletableFuture.completedFuture(List.of());
+                        .thenApply(info -> info.policy())
+                : CompletableFuture.completedFuture(null);
     }
 
     private CompletableFuture<Response> resolveMixed(Call call) {

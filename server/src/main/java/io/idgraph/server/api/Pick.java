@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.profile.Seniors.Role;
 import io.idgraph.server.http.Response;
@@ -22,7 +23,7 @@ record Pick(
         long asOf, @Nullable ProfileView profile, @Nullable String matched, boolean conflict) {
     /** {@code found} has a profile or null for each identifier asked that is not null. Those that are null count for nothing. */
     static Pick among(
-            List<@Nullable Identifier> asked, List<String> spellings, List<String> aliasTypes, Resolution found) {
+            List<@Nullable Identifier> asked, List<String> spellings, @Nullable Policy policy, Resolution found) {
         Iterator<@Nullable ProfileView> profiles = found.profiles().iterator();
         Set<String> ids = new HashSet<>();
         Role strongest = null;
@@ -37,7 +38,7 @@ record Pick(
             if (profile != null) {
                 ids.add(profile.id());
             }
-            Role role = aliasTypes.contains(identifier.type()) ? Role.ALIAS : Role.of(identifier.packed(), 0);
+            Role role = roleOf(identifier, policy);
             if (strongest == null || role.ownsBefore(strongest) || (picked == null && !strongest.ownsBefore(role))) {
                 strongest = role;
                 picked = profile;
@@ -47,8 +48,20 @@ record Pick(
         return new Pick(found.asOf(), picked, matched, ids.size() > 1);
     }
 
-    /** Whether it matters which types are aliases, which only the tenant's home knows. */
-    static boolean needsAliasTypes(List<Identifier> asked) {
+    /** A type that people share, such as a kiosk, must not answer for an unknown email. */
+    private static Role roleOf(Identifier identifier, @Nullable Policy policy) {
+        Role role = Role.of(identifier.packed(), 0);
+        if (role != Role.OWN_TYPE || policy == null) {
+            return role;
+        }
+        if (policy.aliasTypes().contains(identifier.type())) {
+            return Role.ALIAS;
+        }
+        return policy.weakTypes().contains(identifier.type()) ? Role.PHONE : role;
+    }
+
+    /** Whether it matters which types are aliases or weak, which only the tenant's home knows. */
+    static boolean needsPolicy(List<Identifier> asked) {
         List<Role> roles = asked.stream().map(each -> Role.of(each.packed(), 0)).toList();
         return roles.size() > 1 && roles.contains(Role.OWN_TYPE) && !roles.contains(Role.LOGIN);
     }

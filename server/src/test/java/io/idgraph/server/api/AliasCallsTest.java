@@ -81,6 +81,18 @@ class AliasCallsTest {
     }
 
     @Test
+    void andAWeakTypeOfOnesOwnAfterAnEmail() {
+        tenant = cluster.newTenant("{weak_types:['phone','device','cookie','kiosk']}");
+        link("'login:ann','kiosk:k1','card:7'");
+        link("'email:bob@example.com'");
+
+        assertThat(picked("'email:new@example.com','kiosk:k1'")).isNull();
+        assertThat(picked("'kiosk:k1','email:bob@example.com'")).isEqualTo("email:bob@example.com");
+        assertThat(picked("'cookie:new','kiosk:k1'")).isEqualTo("kiosk:k1");
+        assertThat(picked("'email:new@example.com','card:7'")).isEqualTo("card:7");
+    }
+
+    @Test
     void noOtherKindOfTypeMayBeOne() {
         tenant = cluster.newTenant("{weak_types:['address']}");
 
