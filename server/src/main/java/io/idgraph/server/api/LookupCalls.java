@@ -6,16 +6,16 @@ import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.LookupRequest;
 import io.idgraph.server.intake.MultiTenantLookupRequest;
-import io.idgraph.graph.policy.Policy;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Finds identifiers' profiles. These are the calls that {@link ConnectionLookups} and {@link LocalBatch} have left. */
 record LookupCalls(Tenants tenants, LongParses longParses, TableReads tables) {
@@ -108,8 +108,7 @@ record LookupCalls(Tenants tenants, LongParses longParses, TableReads tables) {
 
     private CompletableFuture<@Nullable Policy> policy(Call call, List<Identifier> toPickFrom) {
         return Pick.needsPolicy(toPickFrom)
-                ? tenants.onLoop(call, IdentityService::describe)
-                        .thenApply(info -> info.policy())
+                ? tenants.onLoop(call, IdentityService::describe).thenApply(info -> info.policy())
                 : CompletableFuture.completedFuture(null);
     }
 
