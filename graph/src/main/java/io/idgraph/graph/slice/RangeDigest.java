@@ -27,13 +27,16 @@ public final class RangeDigest {
 
     /** Where a range from this key must end to have about so many records of each table. */
     public static long endOfRange(Slice slice, long from, int recordsEach) {
-        return endOfRange(slice, from, table -> SMALL.contains(table) ? SMALL_PER_RECORD * recordsEach : recordsEach);
+        return endOfRange(slice, from, table -> recordsOf(table, recordsEach));
     }
 
-    /** A range has about one giant. The pairs of their slice are floors, which are small. */
-    public static long endOfGiantsRange(Slice giants, long from, int floors) {
-        return endOfRange(
-                giants, from, table -> table == Table.PAIRS ? floors : SMALL.contains(table) ? SMALL_PER_RECORD : 1);
+    /** A range has about one giant. All else in their slice is small, and there may be millions of it. */
+    public static long endOfGiantsRange(Slice giants, long from, int recordsEach) {
+        return endOfRange(giants, from, table -> table == Table.PROFILES ? 1 : recordsOf(table, recordsEach));
+    }
+
+    private static int recordsOf(Table table, int recordsEach) {
+        return SMALL.contains(table) ? SMALL_PER_RECORD * recordsEach : recordsEach;
     }
 
     private static long endOfRange(Slice slice, long from, ToIntFunction<Table> records) {
