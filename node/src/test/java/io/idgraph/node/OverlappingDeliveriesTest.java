@@ -3,6 +3,7 @@ package io.idgraph.node;
 import static io.idgraph.node.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Levels;
@@ -21,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A spread tenant with small epochs, and a round trip of 10 ms between its nodes. Times are simulated. */
 class OverlappingDeliveriesTest {
@@ -66,6 +69,31 @@ class OverlappingDeliveriesTest {
 
         assertThat(sent.get(Method.DELIVER_EARLY_WRITE_SET)).isGreaterThan(4 * sent.get(Method.DELIVER_WRITE_SET));
         assertAllAreFound();
+    }
+
+    /** An epoch of one cookie leaves most slices out, so later ones arrive everywhere while it is missing. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 9, 12})
+    void aLostWriteSetIsStillOwedAfterLaterEpochsHaveArrived(int lost) {
+        start(Levels.THIRD, method -> method != Method.DELIVER_EARLY_WRITE_SET || sent.get(method) != lost);
+        List<String> saved = new ArrayList<>();
+        for (int i = 0; i < EPOCHS; i++) {
+            String cookie = "cookie:browser" + i;
+            Futures.onSuccess(
+                    cluster.service(leader).write(tenant, "", EventBatch.of(List.of(link(1, cookie)))),
+                    _ -> saved.add(cookie));
+            cluster.world.runFor(15);
+        }
+        cluster.world.runFor(1_500);
+        assertThat(sent.get(Method.DELIVER_EARLY_WRITE_SET)).isGreaterThan(lost);
+
+        cluster.world.machine(leader).kill();
+        cluster.startStopped();
+
+        assertThat(cluster.resolve(leader, tenant, IdentityService.LATEST, saved.toArray(String[]::new))
+                        .profiles())
+                .doesNotContainNull();
+        assertThat(sent).doesNotContainKey(Method.REPORT_FOR_CENSUS);
     }
 
     private void start(int level, Predicate<Method> arrives) {
