@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -93,12 +94,16 @@ class RoomTest {
     void bytesBehindAWaitingRequestStayWithinItsShare() throws IOException {
         start(SMALL);
         var waited = new CompletableFuture<Outcomes>();
-        node.returns.put("write", waited);
+        var writes = new AtomicInteger();
+        node.returns.put("write", (StandInNode.Answer) _ -> {
+            writes.incrementAndGet();
+            return waited;
+        });
         String waiting = request("POST", EVENTS, "admin", TestClient.json(BLOCK).toString());
         for (int i = 0; i < 200; i++) {
             connect().send(waiting);
         }
-        TestCluster.await(() -> node.listener.requestsInFlight() == connections.size());
+        TestCluster.await(() -> writes.get() == connections.size());
         for (RawClient connection : connections) {
             connection
                     .send(request("POST", EVENTS, "admin", " ".repeat(30_000)))
@@ -110,7 +115,7 @@ class RoomTest {
         assertThat(node.listener.inFlightBytes()).isLessThan(ROOM_BYTES * 2 / 3);
         node.loop.execute(() -> waited.completeExceptionally(new ServiceException(Failure.GONE, "over")));
         for (RawClient connection : connections) {
-            assertThat(connection.read().status()).isEqualTo(410);
+            var r = connection.read(); assertThat(r.status()).as(r.toString()).isEqualTo(410);
         }
     }
 
