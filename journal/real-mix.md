@@ -42,19 +42,23 @@ took about 1,800 ns for 424 bytes.
 
 ## Results
 
-Four benchmarks shared 32 EPYC cores, whose host withheld up to 15% of them. It was too much for the time allowed, and no run
-finished. These parts of four alternating runs did. They are full batches of the real mix for 24 tenants on three nodes, in µs of
-server CPU an event with the compiler's, in successive passes. Valkey took the same file beside them.
+A first benchmark was too much for its time limit, and no run finished. The second had three alternating runs of 6e9c10da with and
+without these changes, on three nodes. Four benchmarks shared 32 EPYC cores, and the runs are short and include the compiler. Figures are µs of
+server CPU an event.
 
-| Run | Build | Backfill | Steady | Valkey |
-|---|---|---|---|---|
-| 1 | Without these changes | 80, 41 | 49, 39 | Backfill 58 |
-| 2 | With | 59, 36, 37 | 40, 32, 21 | Steady 20 |
-| 3 | Without | 71, 36, 34, 48 | 37, 25, 22 | Backfill 48 |
-| 4 | With | 54, 29, 30, 23 | 33, 20, 17, 16 | Steady 17 |
+| | Without | With | Valkey |
+|---|---|---|---|
+| Full batches of the real mix, backfill, answers unchecked | 25.5, 30.2, 29.3 | 23.2, 20.9, 22.3 | 38.3, 38.5, 44.2 |
+| The same, steady | 18.7, 20.1, 20.7 | 18.0, 17.8, 18.6 | 15.6, 13.4, 16.4 |
+| Field traffic, plain, at 100,000 a second | 22.2, 20.5, 21.9 | 20.5, 21.1, 20.7 | |
+| Its parser thread | 1.03, 0.93, 0.99 | 0.69, 0.66, 0.70 | |
+| Field traffic, real | 21.2, 22.6, 21.3 | 21.0, 21.7, 22.3 | |
 
-The host grew quieter from run to run, which favours the later build. The two mixes were not compared. On six Xeon cores, one run of
-the real mix at 110,000 a second with 24 spread tenants took 15.4 µs without the compiler, and had an ack p99 of 646 ms.
+A backfill is 1.7 times Valkey, against an aim of 2, and steady batches 0.87, against 1. The field totals show no gain beyond the noise.
+
+Five of the six runs of the last row reported wrong answers, on both builds, and the script kept no details. It had cut the backfill off
+after 25 s, and the driver then expects people who were never sent. A backfill that was cut short on purpose gave the same verdict, and
+five runs after whole backfills were right. So that is the likely cause, and the row should be measured again.
 
 ## Restarts
 

@@ -115,7 +115,8 @@ class RoomTest {
         assertThat(node.listener.inFlightBytes()).isLessThan(ROOM_BYTES * 2 / 3);
         node.loop.execute(() -> waited.completeExceptionally(new ServiceException(Failure.GONE, "over")));
         for (RawClient connection : connections) {
-            var r = connection.read(); assertThat(r.status()).as(r.toString()).isEqualTo(410);
+            var r = connection.read();
+            assertThat(r.status()).as(r.toString()).isEqualTo(410);
         }
     }
 
