@@ -22,6 +22,6 @@
 | An hour fast | They are set during a stop or pause of two hours | Events come an hour later, from a queue. The pause lasts one hour |
 | An hour slow | Senders give no times, or old ones. The clocks are set at a restart | The same events come an hour earlier, and the restart takes an hour longer |
 
-Both give the same log, and the same clocks afterwards. An error of under 15 seconds is not noticed either. These are in the [fault model](../../docs/guarantees.md#clocks-that-are-all-wrong).
+Both give the same log, and the same clocks afterwards. An error of under 15 seconds is not noticed either. These are in the [fault model](../../docs/guarantees.md#clocks-that-are-all-wrong). Nodes that run while the clocks are set could tell, so [a second reading](../review-0.6.0-clocks-and-revert.md) keeps that part among the known issues.
 
 **Tests:** `RangeReaderTest.norIfFastClocksWereSetLongAfterIt`, which replaces `wrongClocksLongAfterTheRangeDoNotMatter`, `norIfSendersRanAheadOfSlowClocks`, and `RevertedTenantTest.timesAreRefusedWhileTheClustersClocksDifferFromThisMachines`.

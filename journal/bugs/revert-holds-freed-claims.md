@@ -3,9 +3,9 @@
 - **Found by** [a second reading](../review-0.6.0-late-changes.md) of [an earlier fix](revert-frees-an-identifier.md), which had called this case unknowable.
 - **It showed** when a range had the right pair `Ada Hers`, another key repeated it, and `Bob Hers` was held. The revert retracted her pair, and repair linked Bob's.
 - **Cause:** the revert guessed that a pair is wrong unless the effective log shows another key naming it. Plain repeats are not in that log, and a right pair need not be repeated at all.
-- **Fix:** the guess is gone. Before its unlinks, a revert puts in doubt every unconfirmed pair that was held, since a retracted pair came, at any member of that pair's profile. The means is a `retry` whose ID says `doubted`, which from the sixth edition only sets that flag. A confirmed claim still links. The operator, who may know that the whole range is wrong, can say so with `--free-claims`.
+- **Fix:** the guess is gone. Before its unlinks, a revert puts in doubt every unconfirmed pair that is held at any member of a retracted pair's profile. The means is a `retry` whose ID says `doubted`, which from the sixth edition only sets that flag. A confirmed claim still links. The operator, who may know that the whole range is wrong, can say so with `--free-claims`.
 - **Why the whole profile:** with only the pair's two ends, a held `Bob card` still brought him her email through her card.
-- **Cost:** the victims of a bad deploy must confirm their held pairs, unless the first run has the option. A later run cannot lift the doubts, since the log does not say which pairs had one before. The command looks up both ends of every pair that was held since the range began.
+- **Cost:** the victims of a bad deploy must confirm their held pairs, unless the first run has the option. A later run cannot lift the doubts, since the log does not say which pairs had one before. The command looks up both ends of every held pair, since [older claims count too](revert-frees-an-older-claim.md).
 
 These lost, and were not built.
 

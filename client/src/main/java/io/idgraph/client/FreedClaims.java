@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * retracted pair, that would have stood without the range, and the claim must be confirmed anew.
  */
 final class FreedClaims {
-    /** A pair that is still held, as the log spells it. */
+    /** A pair that is still held, as the cluster spells it. */
     private record Claim(List<String> pair, long position, boolean isBesideARepeat) {
         Event doubt() {
             String id = "revert-" + position;
@@ -30,7 +30,7 @@ final class FreedClaims {
     private final PairNames names;
 
     // All by the pair's name. The first two have the wrong pairs that are not retracted yet.
-    private final Map<List<String>, Long> firstSeenAt = new HashMap<>();
+    private final Set<List<String>> undone = new HashSet<>();
     private final Set<List<String>> standing = new HashSet<>();
     private final Map<List<String>, Claim> claims = new LinkedHashMap<>();
     private final Map<String, Set<List<String>>> repeatedByEnd = new HashMap<>();
@@ -46,6 +46,9 @@ final class FreedClaims {
             return List.of();
         }
         var freed = new FreedClaims(plan);
+        if (!plan.freesClaims()) {
+            freed.findOlder(graph); // First, so that the log has those that come meanwhile.
+        }
         Welds.logSince(plan, graph).forEach(freed::follow);
         return freed.claims.isEmpty() ? List.of() : freed.doubts(graph);
     }
@@ -55,19 +58,35 @@ final class FreedClaims {
         return new Event("retry", Revert.idWith(id, List.of("doubted", "unconfirmed")), null, pair);
     }
 
+    /** One that was first held before the range, for a reason that has gone since, is in no entry that the plan reads. */
+    private void findOlder(Reversal.Graph graph) {
+        Set<String> profiles =
+                Set.copyOf(Reversal.profileIdsOf(plan.wrongPairs().stream().map(Revert.Wrong::pair), graph)
+                        .values());
+        graph.claims().forEach(page -> {
+            Map<String, String> ids = Reversal.profileIdsOf(page.stream(), graph);
+            page.stream()
+                    .filter(pair -> touches(pair, profiles, ids))
+                    .forEach(pair -> claims.put(names.of(pair), new Claim(pair, plan.firstPosition(), false)));
+        });
+    }
+
+    private static boolean touches(List<String> pair, Set<String> profiles, Map<String, String> ids) {
+        return pair.stream().filter(ids::containsKey).map(ids::get).anyMatch(profiles::contains);
+    }
+
     private List<Event> doubts(Reversal.Graph graph) {
         List<List<String>> wrong = plan.freesClaims() ? List.of() : List.copyOf(standing);
         Map<String, String> ids = Reversal.profileIdsOf(
                 Stream.concat(wrong.stream(), claims.values().stream().map(Claim::pair)), graph);
-        Map<String, Long> wrongSince = new HashMap<>();
-        for (List<String> name : wrong) {
-            long since = Objects.requireNonNull(firstSeenAt.get(name));
-            name.stream().filter(ids::containsKey).forEach(end -> wrongSince.merge(ids.get(end), since, Math::min));
-        }
+        Set<String> profiles = wrong.stream()
+                .flatMap(List::stream)
+                .filter(ids::containsKey)
+                .map(ids::get)
+                .collect(Collectors.toSet());
         List<Event> doubts = new ArrayList<>();
         for (Claim claim : claims.values()) {
-            boolean mayBeFreed = claim.pair().stream()
-                    .anyMatch(end -> wrongSince.getOrDefault(ids.get(end), Long.MAX_VALUE) <= claim.position());
+            boolean mayBeFreed = touches(claim.pair(), profiles, ids);
             // An event must not put an erased identifier in the log again.
             if ((mayBeFreed || claim.isBesideARepeat()) && ids.keySet().containsAll(claim.pair())) {
                 doubts.add(claim.doubt());
@@ -86,7 +105,8 @@ final class FreedClaims {
         for (List<String> pair : entry.held()) {
             List<String> name = names.of(pair);
             if (plan.undoes(entry, pair)) {
-                firstSeenAt.putIfAbsent(name, entry.position());
+                undone.add(name);
+                claims.remove(name);
             } else {
                 claims.put(name, new Claim(pair, entry.position(), isOthersLink && isBesideARepeat(name)));
             }
@@ -94,8 +114,8 @@ final class FreedClaims {
         for (List<String> pair : entry.linked()) {
             List<String> name = names.of(pair);
             claims.remove(name);
-            if (plan.undoes(entry, pair) || firstSeenAt.containsKey(name)) {
-                firstSeenAt.putIfAbsent(name, entry.position());
+            if (plan.undoes(entry, pair) || undone.contains(name)) {
+                undone.add(name);
                 standing.add(name);
             }
         }
@@ -113,7 +133,7 @@ final class FreedClaims {
     }
 
     private void forget(List<String> name) {
-        firstSeenAt.remove(name);
+        undone.remove(name);
         standing.remove(name);
         claims.remove(name);
     }

@@ -94,9 +94,10 @@ record RangeReader(Revert.EffectiveLog log, long keptFrom, long end) {
                 .takeWhile(entry -> entry.position() <= end);
     }
 
-    /** Only a policy's time can be from a clock that the others disagree with. */
+    /** Only a policy's time can be from a clock that the others disagree with. Release 0.5.1 shows 0 for none. */
     static @Nullable Long timeOf(LogEntry entry) {
-        return entry.op().equals("policy") ? null : entry.receivedAt();
+        Long time = entry.receivedAt();
+        return entry.op().equals("policy") || time == null || time == 0 ? null : time;
     }
 
     private IdgraphException notKept(String more) {

@@ -43,6 +43,9 @@ public final class Reversal {
 
         /** Of the identifier's profile. There are none if it is unknown. */
         Links links(String identifier);
+
+        /** The tenant's held pairs, a page at a time, without those that were linked until a block cut them. */
+        Stream<List<List<String>>> claims();
     }
 
     public record Links(List<List<String>> pairs, boolean truncated) {}

@@ -1,14 +1,22 @@
 package io.idgraph.client;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A tenant as a {@link Reversal} calls it. Its reads are of the latest state, whatever the client's consistency is. */
 record RevertedTenant(Tenant tenant) implements Reversal.Graph {
     private record Link(List<String> pair) {}
 
     private record Listed(List<Link> links, boolean truncated) {}
+
+    private record Held(List<String> pair, boolean wasLinked) {}
+
+    private record HeldPage(List<Held> held, @Nullable String cursor) {}
+
+    private static final int HELD_PER_PAGE = 1_000;
 
     @Override
     public List<LogEntry> page(long after, int limit) {
@@ -59,5 +67,25 @@ record RevertedTenant(Tenant tenant) implements Reversal.Graph {
             }
             throw e;
         }
+    }
+
+    @Override
+    public Stream<List<List<String>>> claims() {
+        return Stream.iterate(
+                        heldFrom(null),
+                        Objects::nonNull,
+                        page -> page.cursor() == null ? null : heldFrom(page.cursor()))
+                .map(page -> page.held().stream()
+                        .filter(held -> !held.wasLinked())
+                        .map(Held::pair)
+                        .toList());
+    }
+
+    private HeldPage heldFrom(@Nullable String cursor) {
+        Request request = Request.get("held")
+                .with("details", true)
+                .with("limit", HELD_PER_PAGE)
+                .with("cursor", cursor);
+        return tenant.call(request, HeldPage.class);
     }
 }

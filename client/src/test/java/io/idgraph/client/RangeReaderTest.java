@@ -66,6 +66,14 @@ class RangeReaderTest {
                 .hasMessageContaining("dated after their receipt");
     }
 
+    /** A node of 0.5.1 shows 0 for an entry that was taken under an unconfirmed clock. */
+    @Test
+    void aTimeOfZeroIsNone() {
+        var range = new LogRange(10 * HOUR, 10 * HOUR + 10, true, null);
+
+        assertThat(plan(range, 10 * HOUR, 0, 10 * HOUR + 1).positions()).isEqualTo(LogRange.ofPositions(1, 3));
+    }
+
     @Test
     void aFewFastSendersAndLateOnesAreNoSign() {
         var range = new LogRange(1_000_000, 1_600_000, true, null);

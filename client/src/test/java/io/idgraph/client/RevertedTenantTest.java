@@ -51,6 +51,19 @@ class RevertedTenantTest {
                 .isEqualTo(cookies);
     }
 
+    @Test
+    void claimsAreReadPastAnEmptyPageAndLeaveOutWhatABlockHasCut() {
+        node.behaviour = call -> Reply.ok(
+                call.target().contains("cursor=next")
+                        ? "{'held':[{'pair':['a','b'],'was_linked':true},{'pair':['c','d'],'was_linked':false}],'cursor':null}"
+                        : "{'held':[],'cursor':'next'}");
+
+        assertThat(new RevertedTenant(node.client().build().tenant("shop"))
+                        .claims()
+                        .flatMap(List::stream))
+                .containsExactly(List.of("c", "d"));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-600_000, 600_000})
     void timesAreRefusedWhileTheClustersClocksDifferFromThisMachines(long error) {

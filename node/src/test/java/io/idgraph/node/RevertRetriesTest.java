@@ -533,6 +533,34 @@ class RevertRetriesTest extends RevertStory {
         assertThat(graph.together(BOB, HERS)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOneThatWasFirstHeldEarlierForAnotherReason(boolean isInTheRange) {
+        graph.decide(GOOD, Op.BLOCK, BOB);
+        long first = graph.link(BAD, EVE, "cookie:c9");
+        graph.link(GOOD, BOB, HERS);
+        long right = graph.link(BAD, ADA, HERS);
+        graph.link(GOOD, ADA, HERS);
+        graph.decide(GOOD, Op.UNBLOCK, BOB);
+
+        revertFrom(isInTheRange ? first : right);
+
+        assertThat(graph.together(BOB, HERS)).isFalse();
+    }
+
+    @Test
+    void butNoOlderPairThatABlockHasCut() {
+        graph.link(GOOD, ADA, "card:1");
+        long from = graph.link(BAD, ADA, HERS);
+        graph.decide(GOOD, Op.BLOCK, "card:1");
+        assertThat(graph.held()).hasSize(1);
+
+        assertThat(revertFrom(from).keptClaims()).isZero();
+
+        graph.decide(GOOD, Op.UNBLOCK, "card:1");
+        assertThat(graph.together(ADA, "card:1")).isTrue();
+    }
+
     @Test
     void suchAClaimLinksOnceItIsConfirmed() {
         long from = graph.link(BAD, BOB, HERS);

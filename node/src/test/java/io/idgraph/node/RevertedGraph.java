@@ -28,6 +28,7 @@ import io.idgraph.graph.repair.Repairs;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Effects.Kind;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.Was;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Slice;
@@ -45,6 +46,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A tenant's rules without a cluster, so that a test can put anything between two events of a revert. */
 final class RevertedGraph implements Reversal.Graph, AutoCloseable {
@@ -173,7 +175,12 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     }
 
     List<List<String>> held() {
+        return heldIf(_ -> true);
+    }
+
+    private List<List<String>> heldIf(Predicate<Hold> isListed) {
         return read(reads -> reads.held(null, null, ReadPlanner.PAGE_MAX)).held().stream()
+                .filter(isListed)
                 .map(hold -> List.of(hold.pair().a().toString(), hold.pair().b().toString()))
                 .toList();
     }
@@ -225,6 +232,11 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
                         .map(link -> List.of(link.a().toString(), link.b().toString()))
                         .toList(),
                 listed.truncated());
+    }
+
+    @Override
+    public Stream<List<List<String>>> claims() {
+        return Stream.of(heldIf(hold -> !hold.wasLinked()));
     }
 
     @Override

@@ -111,7 +111,8 @@ public final class RevertCommand extends TenantScoped {
         }
         if (done.keptClaims() > 0) {
             terminal.remark(done.keptClaims()
-                    + " pairs were held beside the reverted ones, and link only if confirmed. See idgraph held.");
+                    + " pairs were held beside the reverted ones. They link only if confirmed, except in a cluster"
+                    + " whose upgrade from 0.5.1 is not finalized. See idgraph held.");
         }
         if (done.stillConnected() > 0) {
             terminal.remark(

@@ -274,7 +274,7 @@ class PlannerTest {
         cluster.settle();
 
         TenantEntry busy = cluster.tenant("t0");
-        assertThat(busy.wantedShards()).hasSizeGreaterThan(1).doesNotContain(busy.wantedHome());
+        assertThat(busy.wantedShards()).hasSize(5).doesNotContain(busy.wantedHome());
     }
 
     @Test
