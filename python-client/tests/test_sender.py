@@ -152,14 +152,18 @@ def test_overload_is_waited_out_for_longer_than_retries_last_and_told_of(
 def test_a_full_tenant_spends_its_retries_and_learns_why(stubs: Stubs, cause: str) -> None:
     full = Reply({"error": "overloaded", "message": f"a shard {cause}"}, 429, {"Retry-After": str(2 * PATIENCE)})
     stub = stubs(lambda seen: handed_back(seen) if seen.path == "/v1/events" else full)
+    waits = []
 
     def on_wait(_tenant: str, error: IdgraphError) -> None:
-        assert cause not in error.message
+        waits.append(error.message)
+        if cause in error.message:
+            raise error
 
     sender = patient(stub).sender(on_refused=print, on_wait=on_wait)
     sender.add("shop", link(1))
     with pytest.raises(SendError, match=cause) as raised:
         sender.close()
+    assert waits == ["overloaded"]
     assert raised.value.unsent == {"shop": [link(1)]}
 
 
