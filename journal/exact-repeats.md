@@ -16,7 +16,7 @@ The plan was *quiet repeats*: one within the half hour of its mark writes nothin
 past the tenant's latest time. Four properties had to hold.
 
 1. No redelivery undoes a retraction, block or erasure.
-2. A link dated after an unlink's receipt links.
+2. A link dated after an unlink's receipt, and after all of its pair's earlier links, links.
 3. Nothing expires early.
 4. The table of recent links changes no result.
 

@@ -81,4 +81,4 @@ Both were [tried before](spread-in-real-nodes.md#when-epochs-begin) without a co
 `OverlappingDeliveriesTest` has a round trip of 10 ms on simulated time, with lost and overtaken write sets, and at level 2. It fails if a held write set is never released,
 or a refused one counts as delivered. In 24 seeds of the simulator, 404 of 5,855 epochs went early. It catches an early write set that is never sent, but in 150 and 250 seeds caught neither
 that second bug, nor one in which an early delivery vouches for those before it. The replicas of all 24 shards compared equal after two of the runs above. After a third, `compare` had not ended in
-two and a half minutes, while the planner moved replicas.
+two and a half minutes, probably for [this reason](bugs/comparison-takes-minutes.md). The test now also fails if an early delivery vouches for those before it.

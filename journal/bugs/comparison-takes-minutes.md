@@ -11,5 +11,6 @@ leader also searched the tenant's other tables for an end 512 records away, whic
 The background walk takes four ranges every two seconds. By arithmetic it needed about nine hours for such a home, and so may seldom have reached the end. 0.5.1 has the same fault.
 
 **Fix.** Only profiles get a range each. The leader names the ranges in its commands, so replicas of either release follow it, and it needs no level.
+The same data then took 5.7, 4.6 and 4.7 seconds, after a restart. The three larger runs were not repeated.
 
 **Test.** `RangeDigestTest` had 5,144 ranges for 10,240 blocks before the fix, and allows 40. No earlier test of comparisons sent links with IDs, or counted ranges.
