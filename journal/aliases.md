@@ -53,3 +53,9 @@ times, so comparing them could find neither bug. That comparison now also redeli
 
 - An expiry cannot read the other end of an alias's held pair, so such an alias stays, alone.
 - A link of three or more identifiers with an alias is never a repeat, since it lacks pairs, and takes the full path.
+
+## A refused link that kept another out
+
+Simulator seed 66000181 found one more difference from the model. A link of an erased alias alone, which is always refused, was
+redelivered. The rules noted its time as that of a resent link, and then left the alias out of a different link with the same
+millisecond. Nothing was wrongly joined, but a refused event must have no effect. Such a link now notes no time.

@@ -45,7 +45,8 @@ final class Barring {
         if (event.ignoredTs() != Event.NONE_IGNORED && home.edition().isAtLeast(Edition.FIFTH)) {
             noteIgnoredTime(home, event, event.ignoredTs());
         }
-        if (leftOut != all(event)
+        // Aliases without an anchor count at no delivery, so their time must keep no other link out.
+        if (Anchors.withUnanchored(home.limits(), event, leftOut) != all(event)
                 && event.hasId()
                 && namesErased(erasures, event)
                 && home.recentLinks().isResent(event)) {

@@ -72,6 +72,22 @@ class AliasesTest {
     }
 
     @Test
+    void aRefusedLinkOfAnErasedAliasAloneKeepsNoOtherLinkOfItsTimeOut() {
+        ModelComparison comparison = start(1);
+        comparison.setPolicy(Policy.cappedAt(100).withAliasTypes(ALIASES));
+        var alone = new Event(Op.LINK, "alone", 5_000, List.of("crm:old"));
+
+        comparison.apply(List.of(
+                new Event(Op.LINK, "first", 1_000, List.of("login:ann", "crm:old")),
+                alone,
+                new Event(Op.ERASE, "erase", 2_000, List.of("crm:old")),
+                alone,
+                new Event(Op.LINK, "new", 5_000, List.of("login:bob", "crm:old"))));
+
+        comparison.compareState();
+    }
+
+    @Test
     void theyChangeNoGroupOfTheOtherIdentifiers() {
         for (int seed = 0; seed < SEEDS * 10; seed++) {
             ModelComparison plain = start(seed);
