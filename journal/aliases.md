@@ -58,4 +58,5 @@ times, so comparing them could find neither bug. That comparison now also redeli
 
 Simulator seed 66000181 found one more difference from the model. A link of an erased alias alone, which is always refused, was
 redelivered. The rules noted its time as that of a resent link, and then left the alias out of a different link with the same
-millisecond. Nothing was wrongly joined, but a refused event must have no effect. Such a link now notes no time.
+millisecond. Nothing was wrongly joined, but a refused event must have no effect. Such a link no longer notes its time as a resent one.
+A second reader found two leftovers: it still notes a time that is far ahead, and it no longer counts as a redelivery that lowers `purged_to`.

@@ -21,8 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -42,6 +44,9 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int LOG_LINES_SHOWN = 8;
+
+    /** The directory knows a node by its arguments, which a process lacks for the moment in which it becomes the JVM. */
+    private final Map<Integer, Process> started = new ConcurrentHashMap<>();
 
     private final ClusterDirectory directory;
     private final Ports ports;
@@ -139,6 +144,7 @@ public final class LocalCluster implements AutoCloseable {
     public void start(int node) throws IOException {
         if (isStopped(node)) {
             Process process = NodeJvm.start(jvmOptions.apply(node), arguments(node), logFile(node), detached);
+            started.put(node, process);
             Files.writeString(directory.pidFile(node), process.pid() + "\n");
         }
     }
@@ -197,7 +203,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Optional<ProcessHandle> process(int node) {
-        return directory.process(node);
+        Process own = started.get(node);
+        return own != null && own.isAlive() ? Optional.of(own.toHandle()) : directory.process(node);
     }
 
     public URI url(int node) {
