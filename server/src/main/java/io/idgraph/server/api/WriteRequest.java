@@ -13,7 +13,6 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
@@ -395,9 +394,8 @@ final class WriteRequest {
             try {
                 var recipient = new Recipient(events.name(), new Normalisation(null, false));
                 EventParser parser = parserOf(events.json(), events.json().length, recipient);
-                return receipt.requireDated(readerOfLists(call, source).apply(parser))
-                        .withRefusalsOfEveryPolicy();
-            } catch (RequestTooLargeException | HttpError perhapsOnlyThisWayOrForNow) {
+                return readerOfLists(call, source).apply(parser).withCertainRefusals(receipt.isSure());
+            } catch (RequestTooLargeException perhapsOnlyThisWay) {
                 return Submission.unjudged(events.eventCount());
             }
         }

@@ -84,9 +84,10 @@ public record Submission(
      * For events that were read with no region and with hashes apart, for want of their tenant's policy. A region can only
      * make more values valid, and hashes that are their addresses only make fewer identifiers.
      */
-    public Submission withRefusalsOfEveryPolicy() {
+    public Submission withCertainRefusals(boolean isClockSure) {
         List<Remark> certain = remarks.stream()
                 .filter(remark -> remark.ignored().isEmpty() && remark.refusal() != RefusalReason.TOO_MANY_IDENTIFIERS)
+                .filter(remark -> isClockSure || remark.refusal() != RefusalReason.FUTURE_TS)
                 .toList();
         return new Submission(EventBatch.of(List.of()), eventCount, false, certain, List.of(), List.of(), List.of());
     }

@@ -247,6 +247,22 @@ class StrainedClusterTest {
     }
 
     @Test
+    void norByAnUnconfirmedClockThoughAnInvalidOneStillIs() {
+        node.health.isClockUnconfirmed = true;
+        returns.remove("fixedSpelling");
+        returns.put("spelling", ServiceException.failed(Failure.UNAVAILABLE, "no leader"));
+        String link = "{tenant:'t', ts:%d, identifiers:[%s]}";
+        long ahead = Instant.now().plus(2, ChronoUnit.DAYS).toEpochMilli();
+        String events = String.join(
+                ",", link.formatted(1, "'login:a'"), link.formatted(1, ""), link.formatted(ahead, "'login:a'"));
+
+        JsonNode answer = client.post("/v1/events", "[" + events + "]").ok();
+
+        assertThat(answer.findValuesAsText("reason")).containsExactly("unavailable", "no_identifiers", "unavailable");
+        assertThat(answer.get("retry").intValue()).isEqualTo(2);
+    }
+
+    @Test
     void aLegalBatchThatGrowsWhenParsedGetsPastAnIdleNode() {
         returns.put("write", ServiceException.failed(Failure.UNAVAILABLE, "reached the cluster"));
         String invalid = IntStream.range(0, 8)
