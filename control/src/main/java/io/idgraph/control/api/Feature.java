@@ -37,6 +37,8 @@ public enum Feature {
     /** A lookup can list members by type and recency, and a key can be limited to some types. */
     TYPED_LOOKUPS(Levels.THIRD),
 
+    /** A tenant's home has its slices count their records, for its stats. */
+    TENANT_STATS(Levels.THIRD),
     /** A node proves its default lookups by asking other nodes for their terms, and homes' leaders for many views at once. */
     TERM_SURVEYS(Levels.THIRD),
 
