@@ -11,6 +11,7 @@ import io.idgraph.connectors.file.GroupedRows;
 import io.idgraph.connectors.file.LoginSample;
 import io.idgraph.connectors.file.Target;
 import io.idgraph.graph.identifier.Normalisation;
+import io.idgraph.graph.policy.Policy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -120,7 +122,7 @@ final class ImportTenants {
         });
     }
 
-    /** Without the policy, grouping takes the default's limit, but sends no alias: as any other type it would join people. */
+    /** Without the policy, grouping takes the default's limits, but sends no alias: as any other type it would join people. */
     GroupedRows.Terms terms(String name, @Nullable String aliasType) {
         JsonNode policy = MissingNode.getInstance();
         try {
@@ -129,7 +131,7 @@ final class ImportTenants {
             if (aliasType != null) {
                 throw e;
             }
-            goOnWithout(e, "A group may have one login, since the tenant's limits cannot be read");
+            goOnWithout(e, "Groups are held to the default limits, since the tenant's cannot be read");
         }
         List<String> aliasTypes =
                 policy.path("alias_types").valueStream().map(JsonNode::asText).toList();
@@ -142,8 +144,10 @@ final class ImportTenants {
                                     Stream.concat(aliasTypes.stream(), Stream.of(aliasType))
                                             .collect(Collectors.joining(",")))));
         }
-        int loginsMax = policy.isMissingNode() ? 1 : policy.at("/limits/login").asInt(Integer.MAX_VALUE);
-        return new GroupedRows.Terms(spelling(name), loginsMax, aliasTypes);
+        Map<String, Integer> limits = new TreeMap<>(policy.isMissingNode() ? Policy.DEFAULT.limits() : Map.of());
+        policy.path("limits").forEachEntry((type, most) -> limits.put(type, most.asInt()));
+        int sizeMax = policy.path("max_profile_size").asInt(Policy.DEFAULT.maxProfileSize());
+        return new GroupedRows.Terms(spelling(name), limits, sizeMax, aliasTypes);
     }
 
     /** A policy that cannot be read is taken for the default. This changes no event, so an outage is left to the sending. */

@@ -34,9 +34,10 @@ public final class GroupedRows implements Table, Closeable {
     private static final String GROUP_PREFIX = IdentifierTable.GROUP + ':';
 
     /** What grouping needs of a tenant's policy. */
-    public record Terms(Normalisation spelling, int loginsMax, List<String> aliasTypes) {}
+    public record Terms(Normalisation spelling, Map<String, Integer> limits, int sizeMax, List<String> aliasTypes) {}
 
-    private record OfTenant(int number, String name, long keyBits, Terms terms, Normaliser normaliser) {}
+    private record OfTenant(
+            int number, String name, long keyBits, Terms terms, Normaliser normaliser, CatchAllNames catchAlls) {}
 
     private record Name(int tenant, String group) {}
 
@@ -169,6 +170,7 @@ public final class GroupedRows implements Table, Closeable {
                             + "\" is a placeholder or damaged, and may be that of strangers. If it is a true ID, give the column's values a prefix");
         }
         String name = PackedIdentifier.value(group.packed(), 0);
+        tenant.catchAlls.note(name);
         for (String text : values) {
             Identifier identifier = usable(text, tenant);
             begin(row)
@@ -203,7 +205,8 @@ public final class GroupedRows implements Table, Closeable {
         }
         OldProfile group = into.get(name);
         if (group == null) {
-            into.put(name, new OldProfile(tenant.name, name.group, tenant.terms, member));
+            boolean isCatchAll = tenant.catchAlls.include(name.group);
+            into.put(name, new OldProfile(tenant.name, name.group, isCatchAll, tenant.terms, member));
         } else {
             group.add(member);
         }
@@ -212,7 +215,12 @@ public final class GroupedRows implements Table, Closeable {
     private OfTenant newTenant(String name) {
         Terms terms = termsOf.apply(name);
         tenants.add(new OfTenant(
-                tenants.size(), name, Distinct.hash(name) & TENANT_BITS, terms, Normaliser.of(terms.spelling())));
+                tenants.size(),
+                name,
+                Distinct.hash(name) & TENANT_BITS,
+                terms,
+                Normaliser.of(terms.spelling()),
+                new CatchAllNames()));
         return tenants.getLast();
     }
 

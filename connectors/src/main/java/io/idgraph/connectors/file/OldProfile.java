@@ -1,12 +1,16 @@
 package io.idgraph.connectors.file;
 
 import io.idgraph.client.Event;
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.Seniors.Role;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,24 +44,24 @@ final class OldProfile {
 
     final String tenant;
     final String name;
+    private final boolean isCatchAll;
     private final GroupedRows.Terms terms;
     private final Map<String, Member> byText = new HashMap<>();
     private final Set<String> logins = new TreeSet<>();
     private final Member first;
-    private boolean isTooLarge;
     private @Nullable List<Member> sorted;
 
-    OldProfile(String tenant, String name, GroupedRows.Terms terms, Member first) {
+    OldProfile(String tenant, String name, boolean isCatchAll, GroupedRows.Terms terms, Member first) {
         this.tenant = tenant;
         this.name = name;
+        this.isCatchAll = isCatchAll;
         this.terms = terms;
         this.first = first;
         add(first);
     }
 
     void add(Member member) {
-        isTooLarge |= Math.max(byText.size(), logins.size()) == PolicyChange.PROFILE_SIZE_MAX;
-        if (isTooLarge) {
+        if (isTooLarge()) {
             return;
         }
         boolean isLogin = member.role == Role.LOGIN;
@@ -81,21 +85,55 @@ final class OldProfile {
 
     /** Why it is not linked, or null. */
     Row.@Nullable Unusable refusal() {
-        if (isTooLarge) {
-            return refusal("several_people", "has over " + PolicyChange.PROFILE_SIZE_MAX + " identifiers");
-        }
-        if (logins.size() > terms.loginsMax()) {
-            return refusal(
-                    "several_people",
-                    "has %d logins, such as %s"
-                            .formatted(
-                                    logins.size(),
-                                    String.join(
-                                            " and ", logins.stream().limit(2).toList())));
+        String sign = signOfSeveralPeople();
+        if (sign != null) {
+            return refusal("several_people", sign);
         }
         return members().isEmpty() || members().getFirst().isAlias
                 ? refusal("no_identifiers", "has no usable identifier")
                 : null;
+    }
+
+    /** The rules would hold a stranger's second email, but give her cookies to the first. So such a group is not linked at all. */
+    private @Nullable String signOfSeveralPeople() {
+        if (isCatchAll) {
+            return "is named like a catch-all for strangers (if that is a true ID, give the column's values a prefix such as p1-)";
+        }
+        if (isTooLarge()) {
+            return "has over " + terms.sizeMax() + " identifiers";
+        }
+        for (Map.Entry<String, Integer> limit : terms.limits().entrySet()) {
+            String type = limit.getKey();
+            Collection<String> all = type.equals(Kind.LOGIN.type())
+                    ? logins
+                    : byText.size() > limit.getValue() ? membersOf(type) : List.of();
+            if (all.size() > limit.getValue()) {
+                return "has %d %s, such as %s"
+                        .formatted(
+                                all.size(),
+                                Kind.of(type) == Kind.OTHER ? "identifiers of the type " + type : type + 's',
+                                String.join(" and ", all.stream().limit(2).toList()));
+            }
+        }
+        return null;
+    }
+
+    private boolean isTooLarge() {
+        return Math.max(byText.size(), logins.size()) > terms.sizeMax();
+    }
+
+    /** As the rules count them: a hash is of the type of what it hashes, and an address and its hash are one. */
+    private Collection<String> membersOf(String type) {
+        Map<Identifier, String> distinct = new LinkedHashMap<>();
+        for (Member member : members()) {
+            Identifier id = Objects.requireNonNull(member.identifier);
+            if (PackedIdentifier.typeCountedAs(id.packed(), 0).equals(type)
+                    || id.type().equals(type)) {
+                distinct.putIfAbsent(
+                        id.countsAs() == Kind.EMAIL ? HashedEmails.hashOfAny(id.packed(), 0) : id, member.text);
+            }
+        }
+        return distinct.values();
     }
 
     /** Each link has the time of the row that it brings in, so that expiry treats that as the old system's last sighting. */

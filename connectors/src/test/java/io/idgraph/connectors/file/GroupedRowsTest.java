@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.client.EventFormat;
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normalisation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupedRowsTest {
     @TempDir
@@ -50,6 +53,61 @@ class GroupedRowsTest {
             })
     void linksEachGroupThroughItsStrongest(String rows, String links) throws IOException {
         assertThat(read(List.of(rows.split("/")))).containsExactly(links.split("/"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "email,e%d@x.org,5",
+        "email_sha256,9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a0%d,5",
+        "phone,+1415555267%d,5",
+        "card,k%d,2",
+        "cookie,c%d,999"
+    })
+    void aGroupBeyondALimitIsNotLinked(String type, String value, int most) throws IOException {
+        List<String> rows = new ArrayList<>(List.of("g1,device,d"));
+        IntStream.rangeClosed(1, most).forEach(i -> rows.add("g1," + type + "," + value.formatted(i)));
+        assertThat(read(rows)).hasSize(most);
+
+        rows.add("g1," + type + "," + value.formatted(most + 1));
+        assertThat(read(rows)).containsExactly("2 several_people");
+    }
+
+    @Test
+    void anAddressAndItsHashAreOneEmail() throws IOException {
+        List<String> rows = new ArrayList<>();
+        for (int i = 0; i < 5; i++) {
+            Identifier address = Identifier.of("email:e" + i + "@x.org");
+            rows.add("g1," + address.toString().replace(':', ','));
+            rows.add("g1,"
+                    + HashedEmails.hashOfAny(address.packed(), 0).toString().replace(':', ','));
+        }
+        assertThat(read(rows)).hasSize(9);
+
+        rows.set(0, "g1,email,sixth@x.org");
+        assertThat(read(rows)).containsExactly("2 several_people");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"UNMATCHED", "no_match", "__unresolved__", "Orphaned Profiles", "default-id", "-2", "999999999"})
+    void aCatchAllIsNotLinkedHoweverSmall(String name) throws IOException {
+        assertThat(read(List.of(name + ",email,a@x.org", name + ",cookie,c"))).containsExactly("2 several_people");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ann", "restaurant", "anon-17", "guest_4f2", "99999", "-4127755821"})
+    void aTrueIdIsNoCatchAll(String name) throws IOException {
+        assertThat(read(List.of(name + ",email,a@x.org", name + ",cookie,c")))
+                .containsExactly("email:a@x.org cookie:c");
+    }
+
+    @Test
+    void anyWordAmongNumberedGroupsIsACatchAll() throws IOException {
+        List<String> rows = new ArrayList<>(List.of("sin_dueño,email,a@x.org", "sin_dueño,cookie,c"));
+        IntStream.rangeClosed(1, 255).forEach(i -> rows.add("%02x,login,u%d".formatted(i, i)));
+        rows.removeIf(row -> row.matches("[a-e][a-f],.*"));
+
+        assertThat(read(rows)).contains("2 several_people", "login:u254").noneMatch(link -> link.contains("cookie"));
     }
 
     @Test
@@ -124,7 +182,11 @@ class GroupedRowsTest {
         Path file = Files.writeString(directory.resolve("old.csv"), header + "\n" + String.join("\n", lines) + "\n");
         var layout = new IdentifierTable("id", typeColumn, "value", choice);
         var options = new TableOptions(null, choice, TableOptions.DEFAULT.times(), false, layout);
-        var terms = new GroupedRows.Terms(new Normalisation("US", true), 1, List.of("legacy"));
+        var terms = new GroupedRows.Terms(
+                new Normalisation("US", true),
+                Map.of("login", 1, "email", 5, "phone", 5, "card", 2),
+                1_000,
+                List.of("legacy"));
         List<String> links = new ArrayList<>();
         try (var rows = new PartRows(new Formats(
                         UTF_8, options, EventFormat.NATIVE, null, null, _ -> Targets.SHOP, Set.of(), _ -> {}));

@@ -63,6 +63,32 @@ class MoveInTest {
     }
 
     @Test
+    void groupsThatCannotBeOnePersonAreLeftOut() throws IOException {
+        Tenant tenant =
+                SharedCluster.newTenant("catch-all", Map.of("max_profile_size", 3, "limits", Map.of("email", 1)));
+        String table = """
+                profile_id,type,value
+                UNMATCHED,email,ann@example.com
+                UNMATCHED,cookie,c1
+                B1,email,bob@example.com
+                B1,email,cy@example.com
+                B1,cookie,c2
+                B2,email,dee@example.com
+                B2,cookie,c3
+                B2,cookie,c4
+                B2,cookie,c5
+                B3,email,eve@example.com
+                B3,cookie,c6
+                """;
+
+        Run run = importing(table, "-t", "catch-all");
+
+        assertThat(run.exitCode()).isEqualTo(Exit.REFUSED);
+        assertThat(run.out()).contains("1 arrived whole, 0 were split, 0 met another, 3 were left out");
+        assertThat(tenant.info().identifiers()).isEqualTo(2);
+    }
+
+    @Test
     void eachTenantHasItsOwnGroups() throws IOException {
         Tenant a = SharedCluster.newTenant("groups-a", Map.of());
         Tenant b = SharedCluster.newTenant("groups-b", Map.of());

@@ -1,0 +1,14 @@
+# `import --group-by` linked a catch-all group
+
+- **Found by** a model's review of moving in.
+- **It showed** as strangers' cookies in one person's profile. An old system puts what it could not match into one group, such as `UNMATCHED`. If that had no two logins,
+  the import linked every cookie to its lowest email.
+- **Cause:** a group was judged only by its logins, and the rest was left to the rules. They hold a second email, but cannot know that the cookies beside it are not the first one's.
+- **Fix:** a group is refused whole, and reported as `left_out`, if it has more of any type than `limits` allows, has more identifiers than `max_profile_size`, or is named like a catch-all.
+  An address and its hash count once. The name matters because a small export's catch-all may be within every limit.
+- **The names.** `CatchAllNames` has English words and sentinels such as `-2`. Since no list is complete, it also takes any name without a digit that has a character which
+  none of the table's numbered IDs has, given at least 100 of those and at most 10 such words.
+- **Rejected:** any name without a digit would refuse one in 2,500 hexadecimal IDs of eight characters, and all user names. Adding the words to the cluster's fillers would change what links keep, which needs an edition.
+  Refusing every group with two emails would lose those of honest people, which the report lists as `split`.
+- **Left:** a catch-all with an ordinary ID and within all limits looks like a person, and is believed.
+- **Tests:** `GroupedRowsTest.aGroupBeyondALimitIsNotLinked`, `aCatchAllIsNotLinkedHoweverSmall`, `anyWordAmongNumberedGroupsIsACatchAll`, and `MoveInTest.groupsThatCannotBeOnePersonAreLeftOut`.
