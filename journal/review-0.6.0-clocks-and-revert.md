@@ -23,7 +23,7 @@ skipped a range's start. It now reads 0 as no time (`RangeReaderTest.aTimeOfZero
 - **[Clocks that were set unseen](bugs/revert-by-wrong-clocks.md#what-cannot-be-told-apart): refuted in part.** The two histories have the same log of one tenant, but not the same cluster.
   A running node sees its wall clock step against its monotonic one. In the trial a busy tenant's revert refused, and an idle one's took the wrong entries, for the same step.
   Only clocks that are set while their machines are down cannot be told apart. The fault model now says that, and the rest is a known issue.
-  Its cure is to record steps in the catalog, which was not built. The fault model also lacked late senders, senders with the nodes' error, a caller with it, and errors under 15 s.
+  Its cure, to record steps in the catalog, was built later. The fault model also lacked late senders, senders with the nodes' error, a caller with it, and errors under 15 s.
 
 ## Changed tests
 

@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -65,6 +66,16 @@ final class ClockSigns {
             throw refusal(
                     "the cluster's clocks are " + Math.abs(leadMillis) / 1000 + " s "
                             + (leadMillis < 0 ? "behind" : "ahead of") + " this machine's",
+                    found);
+        }
+    }
+
+    /** Nothing says since when the clocks had been wrong. */
+    static void checkSteps(long inDoubtUntil, LogRange range, LogRange found) {
+        if (range.from() <= inDoubtUntil) {
+            throw refusal(
+                    "the cluster's clocks were set, so the log's times up to " + Instant.ofEpochMilli(inDoubtUntil)
+                            + " may be wrong",
                     found);
         }
     }

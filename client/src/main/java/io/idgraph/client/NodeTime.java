@@ -26,6 +26,11 @@ record NodeTime(URI node, OptionalLong millis) {
         return number.isEmpty() ? null : number.getAsLong();
     }
 
+    /** Times of receipt up to this one may be from clocks that have been set since. */
+    static OptionalLong inDoubtUntilIn(byte[] answer) {
+        return numberIn(Json.read(answer, JsonNode.class), "times_in_doubt_until");
+    }
+
     private static OptionalLong numberIn(JsonNode answer, String field) {
         JsonNode number = answer.get(field);
         return number == null ? OptionalLong.empty() : OptionalLong.of(number.asLong());

@@ -326,6 +326,8 @@ public final class Tenant {
         if (range.byTime()) {
             caller.clusterTime()
                     .ifPresent(now -> ClockSigns.checkLead(now - System.currentTimeMillis(), plan.positions()));
+            NodeTime.inDoubtUntilIn(caller.call(NodeTime.REQUEST))
+                    .ifPresent(until -> ClockSigns.checkSteps(until, range, plan.positions()));
         }
         return plan;
     }

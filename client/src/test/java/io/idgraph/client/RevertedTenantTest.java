@@ -76,4 +76,21 @@ class RevertedTenantTest {
         assertThatThrownBy(() -> tenant.planRevert(LogRange.receivedBetween(Instant.EPOCH, Instant.now())))
                 .hasMessageContaining((error < 0 ? "behind" : "ahead of") + " this machine's");
     }
+
+    @Test
+    void andSoAreThoseFromBeforeTheClocksWereSet() {
+        Instant now = Instant.now();
+        Instant set = now.minusSeconds(600);
+        node.isAskedTheTime = true;
+        node.behaviour =
+                call -> Reply.ok("{'now':%d,'times_in_doubt_until':%d,'effective_from':1,'position':0,'events':[]}"
+                        .formatted(System.currentTimeMillis(), set.toEpochMilli()));
+        Tenant tenant = node.client().build().tenant("shop");
+
+        assertThat(tenant.planRevert(LogRange.receivedBetween(set.plusSeconds(1), now))
+                        .entries())
+                .isZero();
+        assertThatThrownBy(() -> tenant.planRevert(LogRange.receivedBetween(set.minusSeconds(1), now)))
+                .hasMessageContaining("clocks were set");
+    }
 }

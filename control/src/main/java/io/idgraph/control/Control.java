@@ -23,6 +23,7 @@ import io.idgraph.control.node.Absences;
 import io.idgraph.control.node.CatalogCopy;
 import io.idgraph.control.node.CatalogFile;
 import io.idgraph.control.node.CatalogGuide;
+import io.idgraph.control.node.ClockSteps;
 import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
 import io.idgraph.control.node.ForkWatch;
@@ -90,6 +91,7 @@ public final class Control {
     private final LoadMeter meter;
     private final Heartbeats heartbeats;
     private final ClusterClock clock;
+    private final ClockSteps clockSteps;
     private final KeyLease lease;
     private final PeerWatch peers;
     private final Identity identity;
@@ -137,13 +139,15 @@ public final class Control {
         problems.addSource(forks::problems);
         meter = new LoadMeter(loop);
         clock = new ClusterClock(loop, self.zone());
+        clockSteps = new ClockSteps(loop, self.id(), clock, copy, link);
         news = new PeerNews(loop, copy, link);
         directory = new LocalDirectory(
                 loop, clock, meter, copy, link, news, () -> coordinator != null && coordinator.isLeading());
         heartbeats = new Heartbeats(loop, settings, copy, link, news, problems, meter);
         lease = new KeyLease(loop, identity, copy, link, news);
         var absences = new Absences(loop, copy, link);
-        administration = new LocalAdministration(loop, copy, link, directory, heartbeats, absences, lease, gathering);
+        administration = new LocalAdministration(
+                loop, copy, link, directory, heartbeats, absences, lease, gathering, clockSteps);
 
         peers = new PeerWatch(platform, calls, copy, link, news, clock, absences);
         retiredCallers = new RetiredCallers(copy, heartbeats);
@@ -219,6 +223,7 @@ public final class Control {
         peers.start(groupCalls::abandonAll, () -> {
             identity.learnUpgradeMark(copy.catalog().mark());
             retiredCallers.tick();
+            clockSteps.tick();
         });
         lease.start();
         readiness.start(local);

@@ -31,6 +31,9 @@ public interface Administration {
     /** The same for the tenants of one name, or 0. */
     long cachedLastDeletionOf(String name);
 
+    /** The latest time of receipt that may be from clocks that have been set since, or 0. Any thread. */
+    long timesInDoubtUntil();
+
     /** Text that no call gives out, and that differs in every other cluster, and after a restore or a loss of this one's catalog. */
     CompletableFuture<String> keySalt();
 

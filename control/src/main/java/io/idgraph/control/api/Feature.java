@@ -46,7 +46,10 @@ public enum Feature {
     OVERLAPPING_DELIVERIES(Levels.THIRD),
 
     /** Nodes keep an audit and copy its entries to each other, and a heartbeat says whether its node holds any. */
-    AUDIT(Levels.THIRD);
+    AUDIT(Levels.THIRD),
+
+    /** The catalog keeps when most clocks were last set. */
+    CLOCK_STEPS(Levels.THIRD);
 
     private final int since;
 

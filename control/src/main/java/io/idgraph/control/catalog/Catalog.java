@@ -58,6 +58,7 @@ public final class Catalog {
     volatile long version;
     long layoutVersion;
     long mark;
+    volatile long timesInDoubtUntil;
     int level = Levels.FIRST;
     int lossSeconds;
     int nextTenantId = 1;
@@ -116,6 +117,11 @@ public final class Catalog {
     /** See {@link Change.Marked}. It is 0 before that. */
     public long mark() {
         return mark;
+    }
+
+    /** See {@link Change.ClocksSet}. It is 0 before that. Any thread. */
+    public long timesInDoubtUntil() {
+        return timesInDoubtUntil;
     }
 
     public int level() {
@@ -395,6 +401,7 @@ public final class Catalog {
             case Change.CensusEnded(var result) -> new LossChanges(this).endCensus(result);
             case Change.ForkMet(var node) -> losses.holds().noteFork(node);
             case Change.HoldsLifted lifted -> losses.liftHolds(lifted);
+            case Change.ClocksSet(long until) -> timesInDoubtUntil = Math.max(timesInDoubtUntil, until);
             case Change.KeysResumed _ -> losses.resumeKeys();
             case Change.Leapt leapt -> {
                 if (leapt.lossSeconds() > 0) {

@@ -90,6 +90,9 @@ final class CatalogFormat {
         if (Feature.NUMBERED_DELETIONS.isOnAt(catalog.level)) {
             catalog.deleted().restoreVersions(in);
         }
+        if (Feature.CLOCK_STEPS.isOnAt(catalog.level)) {
+            catalog.timesInDoubtUntil = in.varint();
+        }
         return catalog;
     }
 
@@ -135,7 +138,10 @@ final class CatalogFormat {
                 .add(catalog.deleted()::writeTo)
                 .varint(catalog.level)
                 .add(catalog.backup::writeTo);
-        return Feature.NUMBERED_DELETIONS.isOnAt(catalog.level) ? out.add(catalog.deleted()::writeVersions) : out;
+        if (Feature.NUMBERED_DELETIONS.isOnAt(catalog.level)) {
+            out.add(catalog.deleted()::writeVersions);
+        }
+        return Feature.CLOCK_STEPS.isOnAt(catalog.level) ? out.varint(catalog.timesInDoubtUntil) : out;
     }
 
     private static int idAfter(long version, Stream<Integer> used) {

@@ -158,6 +158,9 @@ public sealed interface Change {
     /** The archive or the operator has cleared the doubt that arose at this version, and these nodes. Since level 3. */
     record HoldsLifted(long versionAtLoss, List<String> forkedNodes) implements Change {}
 
+    /** Most clocks were set, so the times that they gave up to this one may be wrong. Since level 3. */
+    record ClocksSet(long inDoubtUntil) implements Change {}
+
     /** A restore or recovery is about to take tenants there. Since level 2. */
     record EraClaimed(long era) implements Change {}
 
@@ -186,6 +189,7 @@ public sealed interface Change {
                 || this instanceof TenantKeyCreated
                 || this instanceof KeyRevoked
                 || this instanceof QuotaSet
+                || this instanceof ClocksSet
                 || (this instanceof Dated dated && !dated.change().mayAffectLayout())
                 || (this instanceof TenantAsked asked && asked.partitions() == 1));
     }
@@ -239,6 +243,7 @@ public sealed interface Change {
             case 62 -> new BackupTurnedOff(BackupSetting.read(in), BackupSetting.read(in));
             case 63 -> new ForkMet(in.string());
             case 64 -> new HoldsLifted(in.varint(), Lists.readNodes(in));
+            case 65 -> new ClocksSet(in.varint());
             case 85 -> new Dated(Math.toIntExact(in.zigzag()), in.zigzag(), read(in));
             case 70 -> new Marked(in.i64());
             case 71 -> new LevelRaised(in.smallVarint());
@@ -333,6 +338,7 @@ public sealed interface Change {
                 out.u8(61).add(before::writeTo).add(setting::writeTo);
             case BackupTurnedOff(var before, var setting) ->
                 out.u8(62).add(before::writeTo).add(setting::writeTo);
+            case ClocksSet(long inDoubtUntil) -> out.u8(65).varint(inDoubtUntil);
             case ForkMet(var node) -> out.u8(63).string(node);
             case HoldsLifted(long versionAtLoss, var forkedNodes) ->
                 Lists.writeNodes(forkedNodes, out.u8(64).varint(versionAtLoss));

@@ -63,6 +63,7 @@ public final class LocalAdministration implements Administration {
     private final Absences absences;
     private final KeyLease lease;
     private final RestoreBarrier gathering;
+    private final ClockSteps clockSteps;
     private final CompletableFuture<Void> firstContact;
     private final TimeLimit limit;
     private @Nullable CompletableFuture<ClusterView> view;
@@ -76,8 +77,9 @@ public final class LocalAdministration implements Administration {
             Heartbeats heartbeats,
             Absences absences,
             KeyLease lease,
-            RestoreBarrier gathering) {
-        this(loop, copy, link, directory, heartbeats, absences, lease, gathering, TimeLimit.NONE);
+            RestoreBarrier gathering,
+            ClockSteps clockSteps) {
+        this(loop, copy, link, directory, heartbeats, absences, lease, gathering, clockSteps, TimeLimit.NONE);
     }
 
     private LocalAdministration(
@@ -89,7 +91,9 @@ public final class LocalAdministration implements Administration {
             Absences absences,
             KeyLease lease,
             RestoreBarrier gathering,
+            ClockSteps clockSteps,
             TimeLimit limit) {
+        this.clockSteps = clockSteps;
         this.limit = limit;
         this.loop = loop;
         this.copy = copy;
@@ -104,7 +108,8 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public Administration within(TimeLimit ofRequest) {
-        return new LocalAdministration(loop, copy, link, directory, heartbeats, absences, lease, gathering, ofRequest);
+        return new LocalAdministration(
+                loop, copy, link, directory, heartbeats, absences, lease, gathering, clockSteps, ofRequest);
     }
 
     @Override
@@ -137,6 +142,11 @@ public final class LocalAdministration implements Administration {
     @Override
     public long cachedLastDeletionOf(String name) {
         return copy.catalog().deleted().lastVersionOf(name);
+    }
+
+    @Override
+    public long timesInDoubtUntil() {
+        return clockSteps.timesInDoubtUntil();
     }
 
     @Override

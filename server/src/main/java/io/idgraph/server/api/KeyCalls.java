@@ -152,6 +152,10 @@ record KeyCalls(Tenants tenants, BackupService backups, Authenticator authentica
                 json.writeBooleanField("now_unconfirmed", true);
             }
             writeTimeIfAgreed(json);
+            long inDoubtUntil = tenants.administration().timesInDoubtUntil();
+            if (inDoubtUntil > 0) {
+                json.writeNumberField("times_in_doubt_until", inDoubtUntil);
+            }
             Long lastDeletion = tenants.administration().cachedLastDeletion();
             if (lastDeletion != null) {
                 json.writeNumberField(MeantTenant.LAST_DELETION, lastDeletion);
