@@ -82,7 +82,7 @@ The rest of the second stands: a cut email, a cut ID that is as long as all abov
 
 ## What stays a bug
 
-These wrong results can happen inside the fault model, and stay in the [known issues](../docs/known-issues.md#wrong-merges-and-wrong-times).
+These wrong results can happen inside the fault model, and stay in the known issues until they are fixed.
 
 - `import` can miss a device model whose rows lie far apart in a large file. The evidence is in the file. A dry run caught a model in 24 rows that were 130,000 apart, and passed it at 210,000. It has no test.
 - Nodes whose clocks are unconfirmed [log their own time](bugs/unconfirmed-clocks-date-events.md) as `received_at`. [Fixed since](bugs/unconfirmed-clock-believes-a-fast-sender.md).
