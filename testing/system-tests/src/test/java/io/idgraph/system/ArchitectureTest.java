@@ -91,12 +91,12 @@ class ArchitectureTest {
     void onlyTheChoiceOfAnEditionCallsTheOldRules() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage("io.idgraph.graph.legacy")
+                .resideOutsideOfPackage("io.idgraph.graph.compat")
                 .and()
                 .doNotHaveFullyQualifiedName("io.idgraph.graph.rules.Rules")
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("io.idgraph.graph.legacy")
+                .resideInAPackage("io.idgraph.graph.compat")
                 .check(PRODUCT);
     }
 

@@ -1,4 +1,4 @@
-package io.idgraph.graph.legacy;
+package io.idgraph.graph.compat;
 
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.event.EventCursor;
