@@ -48,4 +48,4 @@ A plain repeat is not in the effective log, and the pair keeps only its time, so
 
 This was first listed under what the rules cannot know. [A second reader](../review-0.6.0-late-changes.md) refuted that, since the node saw which key sent the repeat and did not keep it. [Such claims now stay held](revert-holds-freed-claims.md).
 
-**Tests:** `RevertRetriesTest.herEmailDoesNotGoToALaterClaimThatAWrongOneLetPass` and those after it, and `RevertPropertyTest.noLoginKeepsAnEmailThatWouldBeAnothersWithoutTheRange`. An earlier form of that property excused emails that the login had named, and passed without the fix.
+**Tests:** `RevertClaimsTest.herEmailDoesNotGoToALaterClaimThatAWrongOneLetPass` and those after it, and `RevertPropertyTest.noLoginKeepsAnEmailThatWouldBeAnothersWithoutTheRange`. An earlier form of that property excused emails that the login had named, and passed without the fix.

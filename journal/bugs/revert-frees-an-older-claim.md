@@ -6,4 +6,4 @@
 - **Fix:** the time of a claim no longer matters. The revert pages through the tenant's held pairs for the older ones, and then reads the log as before, so that it also has those that came meanwhile. Pairs that a block has cut are left out, since an unblock must bring them back.
 - **Cost:** two or three calls for each 1,000 held pairs, unless the run has `--free-claims`. With 20,000, the whole command took 3.6 s on two busy cores (one run).
 - **Options that lost,** which were not built: asking for each member's held pairs takes a call for each, and a range can have millions. The older log may no longer be kept.
-- **Test:** `RevertRetriesTest.andOneThatWasFirstHeldEarlierForAnotherReason`, which fails without the fix.
+- **Test:** `RevertClaimsTest.andOneThatWasFirstHeldEarlierForAnotherReason`, which fails without the fix.

@@ -26,4 +26,4 @@ A pair that the range only had *held* protects nothing. The first form of the ne
 
 Bob has the email before the revert and after it, by a link that the rules passed. Cutting it in both would take the email of everybody whom a bad deploy had once named beside a stranger.
 
-**Tests:** `RevertRetriesTest.soDoesOneBesideAPairThatWasOnlyRepeated`, which was expected to fail, the four after it, and `RevertPropertyTest.noLoginGainsSuchAnEmailThoughTheRangeHadRightPairs`. Four stories in which a plain claim wins now pass `--free-claims`, with the same assertions.
+**Tests:** `RevertClaimsTest.soDoesOneBesideAPairThatWasOnlyRepeated`, which was expected to fail, the four after it, and `RevertPropertyTest.noLoginGainsSuchAnEmailThoughTheRangeHadRightPairs`. Four stories in which a plain claim wins now pass `--free-claims`, with the same assertions.

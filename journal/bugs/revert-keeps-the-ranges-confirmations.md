@@ -8,11 +8,11 @@
 - **Fix:** from the sixth edition, the first confirmation of a pair is no repeat, and its entry has `unconfirmed` under `before`. Before its unlinks, `revert` sends a `retry` with that word in its ID, which takes the confirmation back and neither links nor cuts. The ID names the entry, so a second run leaves a later confirmation alone. A held pair that has linked since the range confirmed it is retracted, since it may owe that to the confirmation.
 - **Why not `hold`:** the command reads each hold in the log as a cut, and a right link that the range only confirmed must stay.
 - **Cost:** one link through the full rules for each pair that is confirmed later than it came. A good sender's repeat of the range's confirmation is not in the effective log, so it goes too, and the pair is held until she confirms again.
-- **Tests:** `RevertRetriesTest.friendsWhomOnlyALimitHeldStayOut` and the four after it, `andOneThatTheRangeConfirmedInsideItsWrongMerge`, and `RevertPropertyTest`, which no longer excuses confirmations.
+- **Tests:** `RevertConfirmationsTest.friendsWhomOnlyALimitHeldStayOut` and the four after it, `andOneThatTheRangeConfirmedInsideItsWrongMerge`, and `RevertPropertyTest`, which no longer excuses confirmations.
 
 ## A match that the range had made was trusted
 
 - **It showed** when the range gave Ada's email to Bob, and another key then named it with Bob's card. A gift had Ada's own pair held at its retry, and the email went back to Bob by the card.
 - **Cause:** a revert distrusted a match only if that person had had an email held. The email got that flag after the unlink.
 - **Fix:** it distrusts every match beside a retracted pair. Putting every weld in doubt instead broke eight tests.
-- **Test:** `RevertRetriesTest.aLaterGiftDoesNotLeaveHerEmailWithAnotherHolderOfHerCard`.
+- **Test:** `RevertClaimsTest.aLaterGiftDoesNotLeaveHerEmailWithAnotherHolderOfHerCard`.

@@ -10,7 +10,7 @@
 - **Not built:** a digest of the plan in place of its range. It would not cover a widened range.
 - **Cost:** one entry for each run. If any revert has ended since the range began, the log is read once more in each round.
 - **Left:** the first run has the same blind spot for what was cut before it, and judges those pairs anew. A run of 0.5.1 logged no end. `FormerLinks` stays for first and interrupted runs.
-- **Tests:** `RevertRetriesTest.norAfterABlock` and the four after it, and `RevertPropertyTest.aSecondRunChangesNothingWhateverWasCutSince`, which passed 10,000 seeds under each of two policies. All fail if the ends are ignored. Three stories in `RevertStoriesTest` fail if an end covers everything, or if returned pairs are passed over.
+- **Tests:** `RevertConfirmationsTest.norAfterABlock` and the four after it, and `RevertPropertyTest.aSecondRunChangesNothingWhateverWasCutSince`, which passed 10,000 seeds under each of two policies. All fail if the ends are ignored. Three stories in `RevertStoriesTest` fail if an end covers everything, or if returned pairs are passed over.
 
 ## More than one request
 
