@@ -233,3 +233,24 @@ def test_a_tenant_that_waits_leaves_room_in_the_buffer(stubs: Stubs) -> None:
         finally:
             has_room.set()
             full.join()
+
+
+def test_a_failed_lookup_is_repeated_and_the_first_status_is_kept(stubs: Stubs) -> None:
+    seen_before: set[int] = set()
+    done: list[Result] = []
+
+    def result(event: dict[str, object], ts: int) -> object:
+        is_first = ts not in seen_before
+        seen_before.add(ts)
+        profile = {"profile_id": None if ts == 3 else f"p{ts}", "profile_of": "login:a"}
+        has_profile = event["op"] == "link" and not (is_first and ts % 7 == 0)
+        return {"status": "applied" if is_first else "duplicate", "position": ts, **(profile if has_profile else {})}
+
+    stub = stubs(lambda seen: Reply({"results": [result(event, event["ts"]) for event in seen.events]}))
+    with patient(stub).sender(on_refused=print, on_saved=lambda *s: done.append(s[2]), profiles=True) as sender:
+        for ts in range(1, 31):
+            sender.add("shop", link(ts) if ts % 10 else Event.unlink("login:a", "cookie:c", id="u", ts=ts))
+
+    assert {seen.query["profiles"] for seen in stub.seen} == {"true"}
+    assert {each.status for each in done} == {"applied"}
+    assert [each.profile_id for each in done] == [f"p{ts}" if ts % 10 and ts != 3 else None for ts in range(1, 31)]

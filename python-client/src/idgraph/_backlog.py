@@ -8,6 +8,7 @@ from time import monotonic
 
 import msgspec
 
+from ._answers import Result
 from ._attempts import Attempts
 from ._errors import IdgraphError, SendError, says_nothing_was_saved
 from ._event import Event
@@ -39,6 +40,8 @@ class Backlog:
         # Each with its fields. Those in flight are the first.
         self.events: deque[tuple[Event, bytes]] = deque()
         self.settled = 0
+        # Of saved events that go again for want of a lookup, by their number. A repeat would only say `duplicate`.
+        self.first_results: dict[int, Result] = {}
         # A tenant is in one request at a time, so no event overtakes an earlier one that must be sent again.
         self.in_flight = False
         self.failure: IdgraphError | None = None

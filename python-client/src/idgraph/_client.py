@@ -84,14 +84,18 @@ class Client:
         on_saved: Listener | None = None,
         on_wait: WaitListener | None = None,
         buffer_bytes: int = 32 << 20,
+        profiles: bool = False,
     ) -> Sender:
         """Opens a `Sender`. The first two listeners get a tenant, an event and its result.
 
         They run on the sender's threads, and must not call it. If one raises, so does the next `flush`.
         `on_wait` gets a tenant and the error for which its events wait, and stops the tenant if it raises. By default
         the logger `idgraph` warns every 5 seconds.
+
+        With `profiles`, a saved link's result has its `profile_id`, as for `Tenant.send`. A lookup that fails is
+        repeated, so the ID is None only if there is no such profile.
         """
-        return Sender(self._writer, on_refused, on_saved, on_wait, buffer_bytes)
+        return Sender(self._writer, on_refused, on_saved, on_wait, buffer_bytes, profiles)
 
     def call(
         self,

@@ -29,8 +29,6 @@ GATHER_SECONDS = 0.01
 FIRST_LIMIT = 256
 WARNING_SECONDS = 5
 
-_STREAM = Way(is_stream=True)
-
 
 class Sender:
     """Saves each tenant's events in the order they were added, also through retries. Thread-safe.
@@ -46,8 +44,10 @@ class Sender:
         on_saved: Listener | None,
         on_wait: WaitListener | None,
         buffer_bytes: int,
+        profiles: bool,
     ) -> None:
         self._writer = writer
+        self._way = Way(profiles=profiles, is_stream=True)
         self._on_refused = on_refused
         self._on_saved = on_saved
         self._on_wait = on_wait or self._warn
@@ -162,7 +162,7 @@ class Sender:
     def _run(self, takes_trouble: bool) -> None:
         while parts := self._take(takes_trouble):
             try:
-                self._writer.post(parts, _STREAM)
+                self._writer.post(parts, self._way)
             except Exception as cause:
                 # Otherwise a flush would wait for ever.
                 for part in parts:

@@ -16,6 +16,7 @@ from ._caller import Call, Caller, Kind, sleep_until
 from ._errors import IdgraphError, is_full
 from ._event import Event
 from ._positions import Positions
+from ._profiles import NOT_LOOKED_UP, awaiting_profiles
 from ._routes import Routes
 from ._transport import Answer, Query, Request
 
@@ -166,6 +167,8 @@ class Writer:
     ) -> None:
         """A tenant's saved events are a prefix of its valid ones. All from the first that is not go again."""
         backlog, unsaved = part.backlog, None
+        if way.profiles and way.is_stream:
+            results = awaiting_profiles(part, results)
         for result in results:
             if result.status == "retry" or (result.reason == "request_too_large" and len(results) > 1):
                 unsaved = result
@@ -178,6 +181,8 @@ class Writer:
         if unsaved and unsaved.status == "retry":
             code = unsaved.reason or "unavailable"
             status = 429 if code in ("overloaded", "over_quota") else 503
+            if unsaved is NOT_LOOKED_UP:
+                backlog.shrink(len(results))
             if status == 503:
                 # A node that is cut off together with another answers so, and does not fail the call.
                 backlog.blamed = self._caller.router.blame(answer.node, backlog.blamed)

@@ -11,4 +11,13 @@ public enum EventFormat {
     Request request() {
         return Request.of("POST", "events").with("format", this == SEGMENT ? "segment" : null);
     }
+
+    Request request(boolean withProfiles) {
+        return request().with("profiles", withProfiles ? true : null);
+    }
+
+    /** For an event that has been saved. */
+    boolean isLink(byte[] event) {
+        return this == SEGMENT || EventJson.isLink(event);
+    }
 }

@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 
 /** Events as JSON, for programs that look into them on their way. */
@@ -93,6 +97,25 @@ public final class EventJson {
         }
         // These begin the escapes of lower-case letters.
         return text.indexOf('\\') >= 0 && (text.contains("\\u006") || text.contains("\\u007"));
+    }
+
+    /** For one JSON object that a node has taken. */
+    static boolean isLink(byte[] event) {
+        if (!mayHaveDecisions(event)) {
+            return true;
+        }
+        try (JsonParser json = PARSERS.createParser(structureOf(event))) {
+            json.nextToken();
+            for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
+                if (json.nextToken() == JsonToken.VALUE_STRING && field.equals("op") && !json.getText().equals("link")) {
+                    return false;
+                }
+                json.skipChildren();
+            }
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static boolean beginsDecision(String text, int at) {

@@ -3,6 +3,7 @@ package io.idgraph.client;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Batches a stream of events for one tenant. Thread-safe.
@@ -41,10 +42,11 @@ public final class EventWriter implements AutoCloseable {
             Session session,
             Function<Attempts, BatchSender> sender,
             RetryPolicy policy,
+            @Nullable EventFormat withProfiles,
             int bufferBytes) {
         this.tenant = tenant;
         buffer = new WriteBuffer(bufferBytes, false);
-        scheduler = new WriteScheduler(buffer, new OneTenant(sender, session), policy);
+        scheduler = new WriteScheduler(buffer, new OneTenant(sender, session), policy, withProfiles);
     }
 
     /** Queues an event. Blocks while the buffer is full. */

@@ -47,7 +47,16 @@ public final class IdgraphClient {
 
     /** Opens one that holds at most this many bytes of unacknowledged events. */
     public MultiTenantWriter writer(EventFormat format, int bufferBytes) {
-        return new MultiTenantWriter(this, caller, format, bufferBytes);
+        return new MultiTenantWriter(this, caller, format, false, bufferBytes);
+    }
+
+    /** Opens one whose results have profile IDs, as those of {@link Tenant#writerWithProfiles()} do. */
+    public MultiTenantWriter writerWithProfiles() {
+        return writerWithProfiles(EventFormat.NATIVE, MultiTenantWriter.DEFAULT_BUFFER_BYTES);
+    }
+
+    public MultiTenantWriter writerWithProfiles(EventFormat format, int bufferBytes) {
+        return new MultiTenantWriter(this, caller, format, true, bufferBytes);
     }
 
     /** Fetches the routes now, and uses them. The client does so by itself, but its first calls do not wait for that. */

@@ -28,7 +28,7 @@ public final class MultiTenantWriter implements AutoCloseable {
     private static final Duration BUSY_MEMORY = Duration.ofSeconds(10);
 
     /** @param busyUntil while the whole cluster is slow, a short first attempt would only have all its work sent again */
-    private record Cluster(IdgraphClient client, Caller caller, EventFormat format, AtomicReference<Deadline> busyUntil)
+    private record Cluster(IdgraphClient client, Caller caller, Request post, AtomicReference<Deadline> busyUntil)
             implements WriteScheduler.Target {
         @Override
         public int cellOf(String tenant) {
@@ -45,7 +45,7 @@ public final class MultiTenantWriter implements AutoCloseable {
 
         /** Whatever else a node has against the tenant is left to a shared request, which gives each event its result. */
         private List<Result> sendAlone(String tenant, List<byte[]> events, Attempts attempts) {
-            Request request = format.request().under(Request.get("v1", "tenants", tenant));
+            Request request = post.under(Request.get("v1", "tenants", tenant));
             Predicate<IdgraphException> handsBack = failure -> switch (failure.code()) {
                 case IdgraphException.OVERLOADED, IdgraphException.OVER_QUOTA -> true;
                 case "unavailable", "set_aside", "unknown_tenant", "forbidden" -> true;
@@ -71,7 +71,7 @@ public final class MultiTenantWriter implements AutoCloseable {
                     || !Objects.requireNonNull(busyUntil.get()).hasPassed()
                     || !caller.policy().allowsRetries();
             Deadline slowFrom = Deadline.in(FIRST_ATTEMPT.dividedBy(2));
-            Request request = format.request().under(Request.get("v1"));
+            Request request = post.under(Request.get("v1"));
             Router.Way way = caller.router().toCell(group.cell());
             var lastNode = new AtomicReference<URI>();
             List<Result> results = new BatchSender(
@@ -113,10 +113,10 @@ public final class MultiTenantWriter implements AutoCloseable {
     private final WriteBuffer buffer;
     private final WriteScheduler scheduler;
 
-    MultiTenantWriter(IdgraphClient client, Caller caller, EventFormat format, int bufferBytes) {
+    MultiTenantWriter(IdgraphClient client, Caller caller, EventFormat format, boolean withProfiles, int bufferBytes) {
         buffer = new WriteBuffer(bufferBytes, true);
         scheduler = new WriteScheduler(
-                buffer, new Cluster(client, caller, format, new AtomicReference<>(Deadline.now())), caller.policy());
+                buffer, new Cluster(client, caller, format.request(withProfiles), new AtomicReference<>(Deadline.now())), caller.policy(), withProfiles ? format : null);
     }
 
     /** Queues an event. Blocks while the tenant holds as much of the buffer as is still free, and throws if the tenant has failed. */

@@ -76,6 +76,10 @@ public record Result(
         return new Result(Status.UNKNOWN, 0, reason, message, List.of(), List.of(), false);
     }
 
+    Result withProfileOf(Result other) {
+        return new Result(status, position, reason, message, held, ignored, stillConnected, removed, heldPartners, other.profileId, other.version, other.profileOf);
+    }
+
     public boolean isSaved() {
         return status != Status.REFUSED && !mustBeResent();
     }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** Reads the answer to a write. Nearly every result is a status and a position, for which data binding is several times too slow. */
+/** Reads the answer to a write. Nearly every result is a status and a position, perhaps with a profile, for which data binding is several times too slow. */
 final class ResultsJson {
     private static final Map<String, Result.Status> STATUSES =
             Arrays.stream(Result.Status.values()).collect(Collectors.toMap(Result.Status::label, status -> status));
@@ -40,6 +40,9 @@ final class ResultsJson {
         int start = (int) json.currentTokenLocation().getByteOffset();
         Result.Status status = null;
         long position = 0;
+        String profileId = null;
+        long version = 0;
+        String profileOf = null;
         boolean hasMore = false;
         for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
             JsonToken value = json.nextToken();
@@ -47,13 +50,19 @@ final class ResultsJson {
                 status = STATUSES.get(json.getText());
             } else if (value == JsonToken.VALUE_NUMBER_INT && field.equals("position")) {
                 position = json.getLongValue();
+            } else if (value == JsonToken.VALUE_STRING && field.equals("profile_id")) {
+                profileId = json.getText();
+            } else if (value == JsonToken.VALUE_NUMBER_INT && field.equals("version")) {
+                version = json.getLongValue();
+            } else if (value == JsonToken.VALUE_STRING && field.equals("profile_of")) {
+                profileOf = json.getText();
             } else {
                 hasMore = true;
                 json.skipChildren();
             }
         }
         if (status != null && !hasMore) {
-            return new Result(status, position, null, null, List.of(), List.of(), false);
+            return new Result(status, position, null, null, List.of(), List.of(), false, 0, List.of(), profileId, version, profileOf);
         }
         int end = (int) json.currentTokenLocation().getByteOffset() + 1;
         require(start >= 0);

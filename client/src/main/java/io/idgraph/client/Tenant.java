@@ -156,7 +156,7 @@ public final class Tenant {
      * Result#profileOf} names that identifier. The ID is null if it is unknown by then, or its lookup failed. It needs an {@code enrich} or admin key.
      */
     public List<Result> sendWithProfiles(List<Event> events) {
-        return send(EventFormat.NATIVE.request().with("profiles", true), events);
+        return send(EventFormat.NATIVE.request(true), events);
     }
 
     /** See {@link BatchSender#sendWhole}. */
@@ -181,12 +181,28 @@ public final class Tenant {
 
     /** Opens a writer that holds at most this many bytes of unacknowledged events. */
     public EventWriter writer(EventFormat format, int bufferBytes) {
+        return writer(format, false, bufferBytes);
+    }
+
+    /**
+     * Opens a writer whose results have profile IDs, as those of {@link #sendWithProfiles} do. A lookup that fails is repeated,
+     * so a saved link's ID is null only if there is no such profile.
+     */
+    public EventWriter writerWithProfiles() {
+        return writerWithProfiles(EventFormat.NATIVE, EventWriter.DEFAULT_BUFFER_BYTES);
+    }
+
+    public EventWriter writerWithProfiles(EventFormat format, int bufferBytes) {
+        return writer(format, true, bufferBytes);
+    }
+
+    private EventWriter writer(EventFormat format, boolean withProfiles, int bufferBytes) {
         // The writer does the waiting: only a smaller batch may ever pass a quota, and overload has no deadline.
         Predicate<IdgraphException> handsBack = failure -> failure.isOverQuota() || failure.isOverloaded();
         Function<Attempts, BatchSender> sender = attempts -> new BatchSender(
-                body -> caller.call(routed(format.request().withBody(body), Http.WHOLE), attempts, handsBack),
+                body -> caller.call(routed(format.request(withProfiles).withBody(body), Http.WHOLE), attempts, handsBack),
                 handsBack);
-        return new EventWriter(name, session, sender, caller.policy(), bufferBytes);
+        return new EventWriter(name, session, sender, caller.policy(), withProfiles ? format : null, bufferBytes);
     }
 
     /** The identifier's profile, without its members. Empty if the identifier is unknown. */

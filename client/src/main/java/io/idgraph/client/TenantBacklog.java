@@ -43,6 +43,8 @@ final class TenantBacklog {
     /** Those in flight are the first. */
     final Deque<Pending> events = new ArrayDeque<>();
 
+    final AwaitedProfiles awaitedProfiles = new AwaitedProfiles();
+
     long bytes;
 
     /** The most to send at once, or 0 before the first request. */

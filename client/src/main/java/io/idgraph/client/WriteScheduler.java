@@ -82,12 +82,15 @@ final class WriteScheduler {
     private final WriteBuffer buffer;
     private final Target target;
     private final RetryPolicy policy;
+    private final @Nullable EventFormat withProfiles;
     private final Map<Group, Line> lines = new HashMap<>();
 
     /** A batch is taken whole, and one far above a quota would be followed by a long wait. So batches grow from here. */
     private int firstEventsMax = 256;
 
-    WriteScheduler(WriteBuffer buffer, Target target, RetryPolicy policy) {
+    /** @param withProfiles the format of the events, if the target asks for their profiles */
+    WriteScheduler(WriteBuffer buffer, Target target, RetryPolicy policy, @Nullable EventFormat withProfiles) {
+        this.withProfiles = withProfiles;
         this.buffer = buffer;
         this.target = target;
         this.policy = policy;
@@ -158,8 +161,9 @@ final class WriteScheduler {
         List<Answered> handedBack = new ArrayList<>();
         int first = 0;
         for (Part part : parts) {
+            List<Result> own = results.subList(first, first + part.events().size());
             Answered answered = new Answered(
-                    part, results.subList(first, first + part.events().size()));
+                    part, withProfiles == null ? own : part.backlog().awaitedProfiles.review(part.events(), own, withProfiles));
             first += part.events().size();
             if (answered.wasHandedBack() && attempts.retryAfter() == null) {
                 handedBack.add(answered);
@@ -241,7 +245,8 @@ final class WriteScheduler {
                 firstEventsMax = Math.max(firstEventsMax, 2 * done);
             }
             if (done < results.size()
-                    && IdgraphException.OVER_QUOTA.equals(results.get(done).reason())) {
+                    && (IdgraphException.OVER_QUOTA.equals(results.get(done).reason())
+                            || results.get(done).equals(AwaitedProfiles.NOT_LOOKED_UP))) {
                 backlog.metQuota(results.size());
             }
             boolean hasMore = buffer.release(backlog, done);

@@ -5,6 +5,7 @@ import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.EventFormat;
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Tenant;
 import io.idgraph.connectors.Tally;
 import io.idgraph.connectors.kafka.Destination;
 import io.idgraph.connectors.kafka.KafkaSettings;
@@ -65,6 +66,13 @@ public final class KafkaCommand implements Callable<Integer> {
     private @Nullable String deadLetterTopic;
 
     @Option(
+            names = "--output-topic",
+            paramLabel = "TOPIC",
+            description = "Copy each saved record there, with the headers idgraph-profile-id, idgraph-version and"
+                    + " idgraph-status. It needs an enrich or admin key.")
+    private @Nullable String outputTopic;
+
+    @Option(
             names = "--metrics",
             paramLabel = "[HOST:]PORT",
             description = "Serve /metrics there, to anyone. The default host is 127.0.0.1.")
@@ -95,6 +103,7 @@ public final class KafkaCommand implements Callable<Integer> {
                 topicPattern,
                 Objects.requireNonNullElse(group, name),
                 Objects.requireNonNullElse(deadLetterTopic, name + "-refused"),
+                outputTopic,
                 kafka.properties());
         KafkaSource source = new KafkaSource(settings, destination());
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -105,7 +114,8 @@ public final class KafkaCommand implements Callable<Integer> {
         }));
         try (var _ = metrics == null ? null : new MetricsServer(metrics, source.metrics()::scrape)) {
             terminal.remark("Reading " + Objects.requireNonNullElse(topicPattern, String.join(", ", topics))
-                    + "; refusals go to " + settings.deadLetterTopic());
+                    + "; refusals go to " + settings.deadLetterTopic()
+                    + (outputTopic == null ? "" : ", and saved records to " + outputTopic));
             terminal.say(source.run(this::showProgress).toString());
         } catch (KafkaException e) {
             throw new IOException("Kafka: " + KafkaOptions.withCauses(e));
@@ -119,10 +129,15 @@ public final class KafkaCommand implements Callable<Integer> {
     private Destination destination() throws IOException {
         IdgraphClient client = connection.patientClient(ChronoUnit.FOREVER.getDuration(), terminal);
         int bufferBytes = KafkaSource.WRITER_BUFFER_BYTES;
-        return tenantFrom == null
-                ? Destination.oneTenant(
-                        Objects.requireNonNull(tenant), client.tenant(tenant).writer(format, bufferBytes))
-                : Destination.namedBy(TenantSource.parse(tenantFrom), client.writer(format, bufferBytes));
+        boolean stamps = outputTopic != null;
+        if (tenantFrom != null) {
+            return Destination.namedBy(
+                    TenantSource.parse(tenantFrom),
+                    stamps ? client.writerWithProfiles(format, bufferBytes) : client.writer(format, bufferBytes));
+        }
+        Tenant only = client.tenant(Objects.requireNonNull(tenant));
+        return Destination.oneTenant(
+                tenant, stamps ? only.writerWithProfiles(format, bufferBytes) : only.writer(format, bufferBytes));
     }
 
     private void showProgress(Tally tally) {

@@ -42,6 +42,7 @@ final class Feed implements ConsumerRebalanceListener {
     private final Consumer<byte[], byte[]> consumer;
     private final Positions positions;
     private final DeadLetters deadLetters;
+    private final @Nullable StampedRecords output;
     private final DeniedTopics denied;
     private final Shares shares;
     private final Backlog backlog;
@@ -64,6 +65,7 @@ final class Feed implements ConsumerRebalanceListener {
             Positions positions,
             Destination destination,
             DeadLetters deadLetters,
+            @Nullable StampedRecords output,
             KafkaSettings settings,
             InstantSource clock) {
         this.clock = clock;
@@ -71,6 +73,7 @@ final class Feed implements ConsumerRebalanceListener {
         this.consumer = consumer;
         this.positions = positions;
         this.deadLetters = deadLetters;
+        this.output = output;
         polls = new JoinedPolls(settings.recordsPerPoll());
         shares = new Shares(destination.hasManyTenants());
         backlog = new Backlog(shares, destination, new ReadRecords(settings));
@@ -99,7 +102,7 @@ final class Feed implements ConsumerRebalanceListener {
         pauseThoseThatMustWait(!isCatchingUp && shares.isBusy());
         Duration timeout = shares.bytes() > 0 ? POLL_WITH_RESULTS_DUE : IDLE_POLL;
         asMember(() -> pollAndSend(isCatchingUp ? Duration.ZERO : timeout));
-        backlog.takeFinished(this::finished);
+        takeFinished();
         return Math.abs(clock.millis() - committedAt) >= COMMIT_MILLIS && commit();
     }
 
@@ -107,7 +110,7 @@ final class Feed implements ConsumerRebalanceListener {
     void finish() {
         for (int i = 0; i < LAST_WAITS && shares.bytes() > 0; i++) {
             LockSupport.parkNanos(POLL_WITH_RESULTS_DUE.toNanos());
-            backlog.takeFinished(this::finished);
+            takeFinished();
         }
         commit();
     }
@@ -185,11 +188,18 @@ final class Feed implements ConsumerRebalanceListener {
         });
     }
 
+    private void takeFinished() {
+        backlog.takeFinished(this::finished);
+        if (output != null) {
+            output.send();
+        }
+    }
+
     private @Nullable CompletableFuture<Void> finished(ConsumerRecord<byte[], byte[]> record, Result result) {
         tally.add(result);
         result.ignored().forEach(value -> logFirst("value ignored as " + value.reason(), record, ""));
         if (result.isSaved()) {
-            return null;
+            return output == null ? null : output.add(record, result);
         }
         logFirst("record refused as " + result.reason(), record, ": " + result.message());
         return deadLetters.add(record, result);

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What a {@link KafkaSource} reads and where its refusals go.
  *
  * @param topicPattern in place of {@code topics}, a regular expression for whole names, of later topics too
+ * @param outputTopic where saved records are copied to, with their profiles
  * @param properties Kafka's own client settings, at least {@code bootstrap.servers}
  */
 public record KafkaSettings(
@@ -24,6 +25,7 @@ public record KafkaSettings(
         @Nullable String topicPattern,
         String group,
         String deadLetterTopic,
+        @Nullable String outputTopic,
         Map<String, String> properties) {
     /** Kafka would repeat a call about one deleted topic for a minute, in which no other is read. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -40,6 +42,14 @@ public record KafkaSettings(
         }
         if (topics.contains(deadLetterTopic)) {
             throw new IllegalArgumentException("the dead-letter topic cannot be one of the topics that are read");
+        }
+        if (outputTopic != null
+                && (topics.contains(outputTopic) || (topicPattern != null && outputTopic.matches(topicPattern)))) {
+            throw new IllegalArgumentException(
+                    "the output topic cannot be one of the topics that are read, or each record would come round for ever");
+        }
+        if (deadLetterTopic.equals(outputTopic)) {
+            throw new IllegalArgumentException("the output topic cannot be the dead-letter topic");
         }
     }
 
@@ -161,6 +171,18 @@ public record KafkaSettings(
         // Both clients have this setting, but a consumer's interceptor would keep the producer from starting.
         config.remove(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG);
         config.put(ProducerConfig.ACKS_CONFIG, "all");
+        return config;
+    }
+
+    Map<String, Object> outputProducer() {
+        Map<String, Object> config = producer();
+        config.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
+        config.computeIfPresent(ProducerConfig.CLIENT_ID_CONFIG, (_, id) -> id + "-output");
+        // Order rests on these: no batch passes an earlier one, and none is given up while the brokers are down.
+        config.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
+        config.put(ProducerConfig.RETRIES_CONFIG, Integer.MAX_VALUE);
+        config.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
+        config.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, Integer.MAX_VALUE);
         return config;
     }
 }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads events from Kafka into the cluster. An offset is committed only once every record before it is acknowledged by
- * the cluster or is in the dead-letter topic. After a crash some records are sent again, which changes nothing.
+ * the cluster, and is in the output topic if there is one, or is in the dead-letter topic. After a crash some records are sent again, which changes nothing.
  */
 public final class KafkaSource {
     /** With a smaller buffer in its writer, one tenant in trouble could stop the others. */
@@ -48,11 +48,13 @@ public final class KafkaSource {
     /** Runs until {@link #stop} or a failure, and tells {@code progress} after each commit. */
     public Tally run(Consumer<Tally> progress) {
         KafkaSettings.allowOAuthEndpointOf(settings.properties());
+        String outputTopic = settings.outputTopic();
         ExecutorService letterThread = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("dead-letters").daemon().factory());
         try (var producer =
                         new KafkaProducer<>(settings.producer(), new ByteArraySerializer(), new ByteArraySerializer());
                 Admin admin = Admin.create(settings.admin());
+                var output = outputTopic == null ? null : new OutputTopic(outputTopic, settings, admin);
                 var rereader = new KafkaConsumer<>(
                         settings.rereader(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 var consumer = new KafkaConsumer<>(
@@ -68,7 +70,7 @@ public final class KafkaSource {
                     settings,
                     InstantSource.system());
             Feed feed =
-                    new Feed(consumer, rereader, positions, destination, deadLetters, settings, InstantSource.system());
+                    new Feed(consumer, rereader, positions, destination, deadLetters, output == null ? null : output.records(), settings, InstantSource.system());
             subscribe(consumer, feed);
             deadLetters.requireTopic();
             Thread watcher = Thread.ofVirtual().start(() -> watchTransactions(admin));

@@ -26,7 +26,7 @@ final class PartitionBacklog {
     private record Sent<T>(ConsumerRecord<byte[], byte[]> record, long bytes, CompletableFuture<T> result) {}
 
     interface Listener {
-        /** Gives the record's dead letter, if it gets one. */
+        /** Gives the writing of the record's copy, if it gets one: a dead letter, or one for the output topic. */
         @Nullable
         CompletableFuture<Void> answered(ConsumerRecord<byte[], byte[]> record, Result result);
     }
@@ -35,7 +35,7 @@ final class PartitionBacklog {
     private final Destination destination;
     private final ReadRecords read;
     private final Map<String, Deque<Sent<Result>>> sent = new HashMap<>();
-    private final Map<String, Deque<Sent<Void>>> letters = new HashMap<>();
+    private final Map<String, Deque<Sent<Void>>> copies = new HashMap<>();
     private final Map<String, Long> behind = new HashMap<>();
 
     /** Every record before it has been offered. */
@@ -108,16 +108,16 @@ final class PartitionBacklog {
     /** Passes on the results that are next for their tenants. Throws a failure. */
     void takeFinished(Listener listener) {
         takeDone(sent, (tenant, done) -> {
-            CompletableFuture<Void> letter =
+            CompletableFuture<Void> copy =
                     listener.answered(done.record(), done.result().join());
-            if (letter == null) {
+            if (copy == null) {
                 shares.release(tenant, done.bytes());
             } else {
-                letters.computeIfAbsent(tenant, _ -> new ArrayDeque<>())
-                        .add(new Sent<>(done.record(), done.bytes(), letter));
+                copies.computeIfAbsent(tenant, _ -> new ArrayDeque<>())
+                        .add(new Sent<>(done.record(), done.bytes(), copy));
             }
         });
-        takeDone(letters, (tenant, done) -> shares.release(tenant, done.bytes()));
+        takeDone(copies, (tenant, done) -> shares.release(tenant, done.bytes()));
     }
 
     private static <T> void takeDone(Map<String, Deque<Sent<T>>> lines, BiConsumer<String, Sent<T>> action) {
@@ -131,7 +131,7 @@ final class PartitionBacklog {
     }
 
     boolean awaitsNothing() {
-        return sent.isEmpty() && letters.isEmpty();
+        return sent.isEmpty() && copies.isEmpty();
     }
 
     /** Null until something has been read. */
@@ -167,7 +167,7 @@ final class PartitionBacklog {
 
     private Map<String, Long> firstUnfinished() {
         Map<String, Long> firsts = new HashMap<>(behind);
-        for (var lines : List.of(sent, letters)) {
+        for (var lines : List.of(sent, copies)) {
             lines.forEach((tenant, line) ->
                     firsts.merge(tenant, line.getFirst().record().offset(), Math::min));
         }

@@ -41,7 +41,7 @@ abstract class FeedFixture implements Destination {
     }
 
     void start(Map<String, String> properties) {
-        start(new KafkaSettings(List.of(), ".*", "group", "refused", properties));
+        start(new KafkaSettings(List.of(), ".*", "group", "refused", null, properties));
     }
 
     void start(KafkaSettings settings) {
@@ -55,10 +55,15 @@ abstract class FeedFixture implements Destination {
                 positions,
                 this,
                 new DeadLetters(letters, "refused", Runnable::run),
+                output(),
                 settings,
                 () -> now);
         kafka.subscribe(List.of("well", "down", "other"), feed);
         kafka.rebalanceEagerly();
+    }
+
+    StampedRecords output() {
+        return null;
     }
 
     void steps(int count) {

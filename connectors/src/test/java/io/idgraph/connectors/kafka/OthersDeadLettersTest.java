@@ -28,7 +28,7 @@ class OthersDeadLettersTest extends FeedFixture {
 
     @Test
     void aTopicThatIsNamedIsRead() {
-        start(new KafkaSettings(List.of("well"), null, "group", "refused", Map.of()));
+        start(new KafkaSettings(List.of("well"), null, "group", "refused", null, Map.of()));
 
         read(headersOfALetter("events", "well"));
 

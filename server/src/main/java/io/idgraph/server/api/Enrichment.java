@@ -7,6 +7,7 @@ import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.intake.Submission.Lead;
 import java.io.IOException;
@@ -98,13 +99,17 @@ final class Enrichment {
                 .thenAccept(found -> {
                     for (int i = 0; !hasEnded && i < leads.size(); i++) {
                         Lead lead = leads.get(i);
-                        part.profiles()
-                                .put(
-                                        lead.indexInBatch(),
-                                        new Found(
-                                                lead.asSent(), found.profiles().get(i)));
+                        ProfileView profile = wasLeftOut(lead, outcomes, part) ? null : found.profiles().get(i);
+                        part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
                     }
                 });
+    }
+
+    /** An erased or expired identifier may be known again by now, as the next holder's of a phone number or a tablet. */
+    private static boolean wasLeftOut(Lead lead, Outcomes outcomes, EventResults.Part part) {
+        int place = part.places().applyAsInt(lead.indexInBatch());
+        return outcomes.status(place) == Status.ERASED
+                || (outcomes.hasLeftOut() && outcomes.leftOut(place).contains(lead.identifier()));
     }
 
     private CompletableFuture<Resolution> resolve(TenantEntry tenant, List<Identifier> identifiers, long atLeast) {

@@ -28,6 +28,8 @@ import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -38,6 +40,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.security.auth.AuthenticateCallbackHandler;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallback;
@@ -167,6 +170,18 @@ final class Broker implements AutoCloseable {
         }
     }
 
+    /** Returns once the broker has the setting. */
+    void configure(String topic, String name, String value) throws Exception {
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+        try (Admin admin = Admin.create(config())) {
+            admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+            while (!value.equals(admin.describeConfigs(List.of(resource)).all().get().get(resource).get(name).value())) {
+                Thread.sleep(20);
+            }
+        }
+    }
+
     /** As if the source for the topic of this name had read so far. */
     void commit(String topic, OffsetAndMetadata offset) throws Exception {
         try (Admin admin = Admin.create(config())) {
@@ -249,7 +264,11 @@ final class Broker implements AutoCloseable {
     }
 
     List<ConsumerRecord<String, String>> consume(String topic) {
-        TopicPartition partition = new TopicPartition(topic, 0);
+        return consume(topic, 0);
+    }
+
+    List<ConsumerRecord<String, String>> consume(String topic, int number) {
+        TopicPartition partition = new TopicPartition(topic, number);
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
         try (var consumer = new KafkaConsumer<>(config(), new StringDeserializer(), new StringDeserializer())) {
             consumer.assign(List.of(partition));

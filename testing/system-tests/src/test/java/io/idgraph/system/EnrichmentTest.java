@@ -78,6 +78,20 @@ class EnrichmentTest {
     }
 
     @Test
+    void anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder() {
+        Tenant tenant = SharedCluster.newTenant("enriched-recycled", Map.of());
+        Event hers = Event.link(SEEN, "phone:+14155552671", "cookie:c");
+        tenant.send(List.of(hers, Event.erase("e", "cookie:c")));
+        tenant.send(List.of(Event.link(System.currentTimeMillis() + 10_000, "login:bob", "phone:+14155552671")));
+        assertThat(idOf(tenant, "phone:+14155552671")).isEqualTo(idOf(tenant, "login:bob"));
+
+        Result again = tenant.sendWithProfiles(List.of(hers)).getFirst();
+
+        assertThat(again.status()).isEqualTo(Result.Status.ERASED);
+        assertThat(again.profileId()).isNull();
+    }
+
+    @Test
     void overTheLookupQuotaALinkIsSavedWithoutItsProfileAndIsNoInternalError() throws Exception {
         Tenant tenant = SharedCluster.newTenant("enriched-over-quota", Map.of());
         tenant.setQuota(new Quota(null, 1L, null));
