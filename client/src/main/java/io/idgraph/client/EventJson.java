@@ -107,7 +107,9 @@ public final class EventJson {
         try (JsonParser json = PARSERS.createParser(structureOf(event))) {
             json.nextToken();
             for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
-                if (json.nextToken() == JsonToken.VALUE_STRING && field.equals("op") && !json.getText().equals("link")) {
+                if (json.nextToken() == JsonToken.VALUE_STRING
+                        && field.equals("op")
+                        && !json.getText().equals("link")) {
                     return false;
                 }
                 json.skipChildren();

@@ -116,7 +116,10 @@ public final class MultiTenantWriter implements AutoCloseable {
     MultiTenantWriter(IdgraphClient client, Caller caller, EventFormat format, boolean withProfiles, int bufferBytes) {
         buffer = new WriteBuffer(bufferBytes, true);
         scheduler = new WriteScheduler(
-                buffer, new Cluster(client, caller, format.request(withProfiles), new AtomicReference<>(Deadline.now())), caller.policy(), withProfiles ? format : null);
+                buffer,
+                new Cluster(client, caller, format.request(withProfiles), new AtomicReference<>(Deadline.now())),
+                caller.policy(),
+                withProfiles ? format : null);
     }
 
     /** Queues an event. Blocks while the tenant holds as much of the buffer as is still free, and throws if the tenant has failed. */

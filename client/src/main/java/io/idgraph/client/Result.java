@@ -77,7 +77,19 @@ public record Result(
     }
 
     Result withProfileOf(Result other) {
-        return new Result(status, position, reason, message, held, ignored, stillConnected, removed, heldPartners, other.profileId, other.version, other.profileOf);
+        return new Result(
+                status,
+                position,
+                reason,
+                message,
+                held,
+                ignored,
+                stillConnected,
+                removed,
+                heldPartners,
+                other.profileId,
+                other.version,
+                other.profileOf);
     }
 
     public boolean isSaved() {

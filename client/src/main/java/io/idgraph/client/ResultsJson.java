@@ -62,7 +62,9 @@ final class ResultsJson {
             }
         }
         if (status != null && !hasMore) {
-            return new Result(status, position, null, null, List.of(), List.of(), false, 0, List.of(), profileId, version, profileOf);
+            return new Result(
+                    status, position, null, null, List.of(), List.of(), false, 0, List.of(), profileId, version,
+                    profileOf);
         }
         int end = (int) json.currentTokenLocation().getByteOffset() + 1;
         require(start >= 0);

@@ -200,7 +200,8 @@ public final class Tenant {
         // The writer does the waiting: only a smaller batch may ever pass a quota, and overload has no deadline.
         Predicate<IdgraphException> handsBack = failure -> failure.isOverQuota() || failure.isOverloaded();
         Function<Attempts, BatchSender> sender = attempts -> new BatchSender(
-                body -> caller.call(routed(format.request(withProfiles).withBody(body), Http.WHOLE), attempts, handsBack),
+                body -> caller.call(
+                        routed(format.request(withProfiles).withBody(body), Http.WHOLE), attempts, handsBack),
                 handsBack);
         return new EventWriter(name, session, sender, caller.policy(), withProfiles ? format : null, bufferBytes);
     }

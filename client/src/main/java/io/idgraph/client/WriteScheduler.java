@@ -163,7 +163,10 @@ final class WriteScheduler {
         for (Part part : parts) {
             List<Result> own = results.subList(first, first + part.events().size());
             Answered answered = new Answered(
-                    part, withProfiles == null ? own : part.backlog().awaitedProfiles.review(part.events(), own, withProfiles));
+                    part,
+                    withProfiles == null
+                            ? own
+                            : part.backlog().awaitedProfiles.review(part.events(), own, withProfiles));
             first += part.events().size();
             if (answered.wasHandedBack() && attempts.retryAfter() == null) {
                 handedBack.add(answered);

@@ -29,14 +29,15 @@ class WriterProfilesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aFailedLookupIsRepeatedAndTheFirstStatusIsKept(boolean isShared) {
-        node.behaviour = call -> Reply.ok(
-                call.body().lines().map(this::answer).collect(Collectors.joining(",", "{'results':[", "]}")));
+        node.behaviour = call ->
+                Reply.ok(call.body().lines().map(this::answer).collect(Collectors.joining(",", "{'results':[", "]}")));
         IdgraphClient client = node.client().build();
         List<CompletableFuture<Result>> results;
 
         try (var shared = client.writerWithProfiles();
                 var own = client.tenant("shop").writerWithProfiles()) {
-            Function<byte[], CompletableFuture<Result>> add = isShared ? json -> shared.addJson("shop", json) : own::addJson;
+            Function<byte[], CompletableFuture<Result>> add =
+                    isShared ? json -> shared.addJson("shop", json) : own::addJson;
             results = IntStream.rangeClosed(1, 30)
                     .mapToObj(ts -> "{\"x\":{\"op\":\"erase\"},\"op\":\"%s\",\"ts\":%d}"
                             .formatted(ts % 10 == 0 ? "unlink" : "link", ts))
@@ -54,7 +55,8 @@ class WriterProfilesTest {
 
     @Test
     void anOlderNodesIdIsNotBelieved() {
-        node.behaviour = call -> Reply.ok("{'results':[{'status':'held','position':1,'profile_id':'amy','version':1}]}");
+        node.behaviour =
+                call -> Reply.ok("{'results':[{'status':'held','position':1,'profile_id':'amy','version':1}]}");
         EventWriter writer =
                 node.client().retryFor(Duration.ZERO).build().tenant("shop").writerWithProfiles();
 

@@ -69,8 +69,15 @@ public final class KafkaSource {
                             : SeenTopics.inMemory(),
                     settings,
                     InstantSource.system());
-            Feed feed =
-                    new Feed(consumer, rereader, positions, destination, deadLetters, output == null ? null : output.records(), settings, InstantSource.system());
+            Feed feed = new Feed(
+                    consumer,
+                    rereader,
+                    positions,
+                    destination,
+                    deadLetters,
+                    output == null ? null : output.records(),
+                    settings,
+                    InstantSource.system());
             subscribe(consumer, feed);
             deadLetters.requireTopic();
             Thread watcher = Thread.ofVirtual().start(() -> watchTransactions(admin));

@@ -34,7 +34,8 @@ final class OutputTopic implements AutoCloseable {
         this.admin = admin;
         partitions = partitionsNow();
         if (partitions == 0) {
-            throw new KafkaException("there is no output topic " + topic + ". Create it with as many partitions as the input has");
+            throw new KafkaException(
+                    "there is no output topic " + topic + ". Create it with as many partitions as the input has");
         }
         producer = new KafkaProducer<>(settings.outputProducer(), new ByteArraySerializer(), new ByteArraySerializer());
         records = new StampedRecords(producer, topic, partitions, sender);

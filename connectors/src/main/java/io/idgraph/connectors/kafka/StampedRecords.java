@@ -82,7 +82,9 @@ final class StampedRecords {
 
     /** The producer would go on with the batches after one that has failed. */
     void fail(String message, @Nullable Throwable cause) {
-        if (failure.compareAndSet(null, new KafkaException(message + ". Nothing is lost: no offset has passed what is unwritten", cause))) {
+        if (failure.compareAndSet(
+                null,
+                new KafkaException(message + ". Nothing is lost: no offset has passed what is unwritten", cause))) {
             producer.close(Duration.ZERO);
         }
     }
@@ -127,7 +129,8 @@ final class StampedRecords {
         }
         headers.add(STATUSES.get(saved.result.status().ordinal()));
         Long time = record.timestamp() < 0 ? null : record.timestamp();
-        return new ProducerRecord<>(topic, record.partition() % partitions, time, record.key(), record.value(), headers);
+        return new ProducerRecord<>(
+                topic, record.partition() % partitions, time, record.key(), record.value(), headers);
     }
 
     private static Header header(String name, String value) {

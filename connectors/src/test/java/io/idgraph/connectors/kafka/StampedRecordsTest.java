@@ -98,6 +98,8 @@ class StampedRecordsTest extends FeedFixture {
     }
 
     private List<String> written() {
-        return out.history().stream().map(record -> new String(record.value(), UTF_8)).toList();
+        return out.history().stream()
+                .map(record -> new String(record.value(), UTF_8))
+                .toList();
     }
 }

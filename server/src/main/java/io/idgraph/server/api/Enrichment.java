@@ -99,7 +99,9 @@ final class Enrichment {
                 .thenAccept(found -> {
                     for (int i = 0; !hasEnded && i < leads.size(); i++) {
                         Lead lead = leads.get(i);
-                        ProfileView profile = wasLeftOut(lead, outcomes, part) ? null : found.profiles().get(i);
+                        ProfileView profile = wasLeftOut(lead, outcomes, part)
+                                ? null
+                                : found.profiles().get(i);
                         part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
                     }
                 });

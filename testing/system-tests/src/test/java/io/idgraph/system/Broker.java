@@ -175,8 +175,15 @@ final class Broker implements AutoCloseable {
         var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
         try (Admin admin = Admin.create(config())) {
-            admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
-            while (!value.equals(admin.describeConfigs(List.of(resource)).all().get().get(resource).get(name).value())) {
+            admin.incrementalAlterConfigs(Map.of(resource, List.of(change)))
+                    .all()
+                    .get();
+            while (!value.equals(admin.describeConfigs(List.of(resource))
+                    .all()
+                    .get()
+                    .get(resource)
+                    .get(name)
+                    .value())) {
                 Thread.sleep(20);
             }
         }

@@ -101,7 +101,9 @@ class KafkaStampTest extends KafkaSourceFixture {
         broker.configure("picky-out", "max.message.bytes", "1000000");
         startStamping("picky");
         await(() -> broker.committed("picky") == values.size());
-        assertThat(broker.consume("picky-out").stream().map(ConsumerRecord::value).distinct())
+        assertThat(broker.consume("picky-out").stream()
+                        .map(ConsumerRecord::value)
+                        .distinct())
                 .isEqualTo(values);
     }
 
@@ -164,7 +166,9 @@ class KafkaStampTest extends KafkaSourceFixture {
                         assertThat(i).as("first copies are in order").isGreaterThan(last[i % 2]);
                         last[i % 2] = i;
                     }
-                    assertThat(headersOf(record)).contains("idgraph-profile-id=" + profiles.get(i).join().orElseThrow().profileId());
+                    assertThat(headersOf(record))
+                            .contains("idgraph-profile-id="
+                                    + profiles.get(i).join().orElseThrow().profileId());
                 }
             }
             assertThat(seen).hasSameSizeAs(records);
