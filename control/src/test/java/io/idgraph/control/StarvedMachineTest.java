@@ -33,7 +33,8 @@ class StarvedMachineTest {
         assertNothingMovesFor(150);
 
         feed();
-        cluster.awaitView("n0", 120_000, view -> BareCluster.replicasOn(view, node) >= 2);
+        assertNothingMovesFor(600);
+        cluster.awaitView("n0", 2_400_000, view -> BareCluster.replicasOn(view, node) >= 2);
     }
 
     @Test
@@ -55,7 +56,7 @@ class StarvedMachineTest {
             cluster.world.runFor(1_000);
         }
 
-        assertThat(trials).as("after one minute, and four more").isEqualTo(2);
+        assertThat(trials).as("after about ten minutes, and then after more").isEqualTo(1);
         assertThat(replicas()).isEqualTo(replicas);
     }
 

@@ -40,6 +40,17 @@ final class Cell {
                 .toList();
     }
 
+    /** The median of its machines. */
+    double usualStarvedSeconds() {
+        List<Host> nodes = nodes();
+        return nodes.stream()
+                .mapToDouble(host -> host.effort.starvedSeconds())
+                .sorted()
+                .skip(nodes.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** One copy of each of its tenants. */
     Weight load() {
         return Stream.concat(

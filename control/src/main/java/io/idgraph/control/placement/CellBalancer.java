@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Moves tenants out of cells that are fuller or busier than the rest. The heaviest of each stays. */
 final class CellBalancer {
@@ -37,36 +38,41 @@ final class CellBalancer {
         Weight load = bins.values().stream().map(Bin::load).reduce(Weight.NONE, Weight::plus);
         Weight capacity = bins.keySet().stream().map(Cell::capacity).reduce(Weight.NONE, Weight::plus);
         bins.forEach((cell, bin) -> {
-            if (isCrowded(cell, load, capacity)) {
-                relieve(cell, bin);
+            if (isFull(cell, load, capacity)) {
+                relieve(cell, bin, _ -> true);
+            } else if (isBusy(cell, load, capacity)) {
+                // Moving a spread tenant takes minutes and stops it on the way, which a busy cell can afford least.
+                relieve(cell, bin, PlannedTenant::isWhole);
             }
         });
     }
 
-    private boolean isCrowded(Cell cell, Weight allLoad, Weight allCapacity) {
+    private static boolean isFull(Cell cell, Weight allLoad, Weight allCapacity) {
+        double share = cell.load().bytes() / cell.capacity().bytes();
+        return ShardEntry.REPLICAS * share > FILLED_SHARE_MIN && standsOut(share, allLoad.bytes() / allCapacity.bytes());
+    }
+
+    private boolean isBusy(Cell cell, Weight allLoad, Weight allCapacity) {
         Weight load = cell.load();
-        Weight capacity = cell.capacity();
         List<Host> members = cell.members();
-        double filled = ShardEntry.REPLICAS * load.bytes() / capacity.bytes();
         boolean isBusy = members.stream().anyMatch(host -> host.effort.hot())
                 || (members.stream().allMatch(host -> host.effort.mayShedWork())
                         && ShardEntry.REPLICAS * load.work()
                                 > BUSY_MIN * members.size() * layout.settings.eventsPerCore());
-        return (filled > FILLED_SHARE_MIN
-                        && standsOut(load.bytes() / capacity.bytes(), allLoad.bytes() / allCapacity.bytes()))
-                || (isBusy && standsOut(load.work() / capacity.work(), allLoad.work() / allCapacity.work()));
+        return isBusy && standsOut(load.work() / cell.capacity().work(), allLoad.work() / allCapacity.work());
     }
 
     private static boolean standsOut(double share, double average) {
         return share > TIMES_AVERAGE_WHEN_OUTSTANDING * average;
     }
 
-    private void relieve(Cell cell, Bin bin) {
+    private void relieve(Cell cell, Bin bin, Predicate<PlannedTenant> mayLeave) {
         long allowance = Math.ceilDiv(cell.shards.size(), SHARDS_PER_MOVING_TENANT)
                 - cell.tenants.stream().filter(tenant -> tenant.moving).count();
         List<PlannedTenant> movable = cell.tenants.stream()
                 .sorted(Comparator.comparingDouble(tenant -> -bin.strainOf(tenant.weight())))
                 .skip(1)
+                .filter(mayLeave)
                 .filter(tenant -> tenant.mayMove() && bin.offerFor(tenant.weight()) > 0)
                 .limit(CANDIDATES_MAX)
                 .toList();

@@ -70,7 +70,8 @@ public final class Efforts {
         samples.forEach((loop, sample) -> {
             Relief relief = reliefs.getOrDefault(LoopIds.nodeOf(loop), Relief.NONE);
             boolean isHot = sample.busy() > hotAbove && !restEnds.containsKey(loop) && relief == Relief.NONE;
-            all.put(loop, new Effort(sample.busy(), sample.speed(), isHot, relief));
+            double starved = starvation.seconds(LoopIds.nodeOf(loop), now);
+            all.put(loop, new Effort(sample.busy(), sample.speed(), isHot, relief, starved));
         });
         return all;
     }

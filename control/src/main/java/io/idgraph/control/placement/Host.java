@@ -47,6 +47,10 @@ final class Host {
     /** Whether a copy to it has lately failed to end, or would for lack of CPU. */
     boolean shunned;
 
+    /** The shard that this loop is kept for, by {@link BusyHomes}. */
+    @Nullable
+    PlannedShard keptFor;
+
     private final @Nullable NodeMemory memory;
     private final double heapRoom;
 
@@ -89,6 +93,19 @@ final class Host {
         List<Host> apart =
                 candidates.stream().filter(host -> host.isApartFrom(others)).toList();
         return apart.isEmpty() ? candidates : apart;
+    }
+
+    /** For a move that has to be made: the candidates that have lately been starved least, and of those the ones kept for no home. */
+    static List<Host> preferred(List<Host> candidates) {
+        Effort steadiest = candidates.stream()
+                .map(host -> host.effort)
+                .min(Comparator.comparingDouble(Effort::starvedSeconds))
+                .orElse(Effort.UNKNOWN);
+        List<Host> steady = candidates.stream()
+                .filter(host -> host.effort.isAsSteadyAs(steadiest))
+                .toList();
+        List<Host> free = steady.stream().filter(host -> host.keptFor == null).toList();
+        return free.isEmpty() ? steady : free;
     }
 
     static Optional<Host> cheapest(Stream<Host> hosts, Weight weight) {
@@ -141,6 +158,11 @@ final class Host {
     /** Whether it may be given anything. */
     boolean isAvailable() {
         return entry.isActive() && health == Health.UP;
+    }
+
+    /** Whether it may be given something of the other's in a move that need not be made. */
+    boolean welcomesWorkOf(Host other) {
+        return keptFor == null && effort.isAsSteadyAs(other.effort);
     }
 
     boolean needsRelief() {

@@ -66,6 +66,7 @@ final class Layout {
         availableHosts = hosts.stream().filter(Host::isAvailable).toList();
         openShards = groups.stream().filter(PlannedShard::takesTenants).toList();
         for (Cell cell : cells.values()) {
+            BusyHomes.mark(cell, settings.eventsPerCore());
             Bin.share(cell.availableHosts().stream().map(host -> host.replicas).toList(), floor());
             Bin.share(cell.openShards().stream().map(shard -> shard.contents).toList(), floor());
         }

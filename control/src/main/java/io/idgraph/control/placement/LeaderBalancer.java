@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Evens out leaderships. A shard can only be led from its three nodes, and with about one shard to a node those are
  * often all taken. So a leadership may go to a node that passes one of its own on, and so forth. Only a
- * node that is hot, or leads two more than another, gives any up. One that is starved of CPU gives up all.
+ * node that is hot, or leads two more than another, gives any up. One that is starved of CPU gives up all, and only then
+ * does a busy home change its leader.
  */
 final class LeaderBalancer {
     private static final int CHAIN_LENGTH_MAX = 4;
@@ -40,7 +41,8 @@ final class LeaderBalancer {
         for (PlannedShard shard : layout.openShards) {
             if (shard.leader != null) {
                 shard.leader.leaders.add(weightOf(shard));
-                if ((shard.leader.isAvailable() || shard.leader.needsRelief()) && shard.isSoundWithout(shard.leader)) {
+                boolean mayMove = shard.leader.needsRelief() || (shard.leader.isAvailable() && !shard.isKept);
+                if (mayMove && shard.isSoundWithout(shard.leader)) {
                     movableOn(shard.leader).add(shard);
                 }
             }
@@ -69,9 +71,11 @@ final class LeaderBalancer {
     /** Null if there is none below the limit. A chain is only looked for if no single handover will do. */
     private @Nullable Chain cheapest(PlannedShard shard, List<Host> visited, double limit) {
         Weight weight = weightOf(shard);
-        List<Host> takers = shard.hosts.stream()
+        Host from = visited.getLast();
+        List<Host> takers = Host.preferred(shard.hosts.stream()
                 .filter(host -> host.isAvailable() && !host.effort.isStarved() && !visited.contains(host))
-                .toList();
+                .filter(host -> from.effort.isStarved() ? host.effort.mayRelieve(from.effort, 0) : host.welcomesWorkOf(from))
+                .toList());
         Chain best = null;
         for (Host to : takers) {
             Host first = visited.getFirst();

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Evens out replicas over the nodes of each cell. */
 final class NodeBalancer {
+    /** Under load. */
+    private static final double BYTES_COPIED_PER_SECOND = 10 << 20;
+
     private final Layout layout;
 
     NodeBalancer(Layout layout) {
@@ -23,15 +26,12 @@ final class NodeBalancer {
     }
 
     private void lighten(Host host) {
-        // A nearly full node sheds data at any price but a zone. Its targets have room, so nothing comes back.
-        boolean mustShed = host.isAbove(Fill.AMPLE);
-
         Move best = null;
         for (PlannedShard shard : host.shards) {
-            boolean relieves = (mustShed && shard.weight.takesMemory()) || shedsForCpu(host);
-            if (shard.takesTenants() && shard.isSoundWithout(host) && layout.canSend(shard)) {
-                double gainMin = relieves ? Double.NEGATIVE_INFINITY : 0;
-                Move move = bestMove(shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()));
+            Reason reason = reasonToMove(shard, host);
+            if (reason != null && shard.takesTenants() && shard.isSoundWithout(host) && layout.canSend(shard)) {
+                double gainMin = reason == Reason.EVENNESS ? 0 : Double.NEGATIVE_INFINITY;
+                Move move = bestMove(shard, host, reason, best == null ? gainMin : Math.max(gainMin, best.gain()));
                 best = move == null ? best : move;
             }
         }
@@ -40,25 +40,53 @@ final class NodeBalancer {
         }
     }
 
-    private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin) {
+    /** A busy home's writes are slowed while a new replica catches up, so it is moved only off a starved machine. */
+    private static @Nullable Reason reasonToMove(PlannedShard shard, Host host) {
+        if (!shard.isKept && host.isAbove(Fill.AMPLE) && shard.weight.takesMemory()) {
+            return Reason.ROOM;
+        }
+        if (shedsForCpu(host)) {
+            return Reason.CPU;
+        }
+        if (shard.isKept || host.effort.isStarved()) {
+            return null;
+        }
+        return host.keptFor != null && host.keptFor.isBeingCleared ? Reason.BUSY_HOME : Reason.EVENNESS;
+    }
+
+    private @Nullable Move bestMove(PlannedShard shard, Host from, Reason reason, double gainMin) {
         double offer = from.replicas.offerFor(shard.weight);
-        // A node that is neither hot nor full gives up only what it would if no shard had any work.
-        boolean mustShed = shedsForCpu(from) || from.isAbove(Fill.AMPLE);
-        var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
         Fill fill = shard.weight.takesMemory() ? fillToRelieve(from) : Fill.AMPLE;
+        List<Host> targets = new ReplicaTargets(layout, shard)
+                .within(fill).stream()
+                        .filter(to -> keepsZones(shard, from, to) && isWorthIt(shard, from, to, reason))
+                        .toList();
         Move best = null;
-        for (Host to : new ReplicaTargets(layout, shard).within(fill)) {
+        for (Host to : Host.preferred(targets)) {
             double gain = offer - to.replicas.costOf(shard.weight);
-            if (gain > (best == null ? gainMin : best.gain())
-                    && (mustShed
-                            || (from.effort.mayShedWork() && to.effort.hasTimeToSpare())
-                            || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
-                    && layout.canReceive(to)
-                    && keepsZones(shard, from, to)) {
+            if (gain > (best == null ? gainMin : best.gain()) && layout.canReceive(to)) {
                 best = new Move(shard, to, gain);
             }
         }
         return best;
+    }
+
+    private static boolean isWorthIt(PlannedShard shard, Host from, Host to, Reason reason) {
+        // A node that is not hot gives up only what it would if no shard had any work.
+        var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
+        double secondsThereAndBack = 2 * shard.weight.bytes() / BYTES_COPIED_PER_SECOND;
+        return switch (reason) {
+            case CPU ->
+                to.keptFor == null
+                        && to.effort.mayRelieve(from.effort, secondsThereAndBack)
+                        && from.effort.isWorseThan(from.cell.usualStarvedSeconds(), secondsThereAndBack);
+            case ROOM -> from.isAbove(Fill.TIGHT) || to.effort.isAsSteadyAs(from.effort);
+            case BUSY_HOME -> to.welcomesWorkOf(from) && to.effort.hasTimeToSpare();
+            case EVENNESS ->
+                to.welcomesWorkOf(from)
+                        && ((from.effort.mayShedWork() && to.effort.hasTimeToSpare())
+                                || to.replicas.costOf(idle) < from.replicas.offerFor(idle));
+        };
     }
 
     private static boolean shedsForCpu(Host host) {
@@ -76,6 +104,14 @@ final class NodeBalancer {
     private static boolean keepsZones(PlannedShard shard, Host from, Host to) {
         List<Host> staying = shard.hostsWithout(from);
         return !from.isApartFrom(staying) || to.isApartFrom(staying);
+    }
+
+    private enum Reason {
+        CPU,
+        /** A nearly full node sheds data at any price but a zone. Its targets have room, so nothing comes back. */
+        ROOM,
+        BUSY_HOME,
+        EVENNESS
     }
 
     private record Move(PlannedShard shard, Host to, double gain) {}

@@ -65,11 +65,18 @@ public record Observations(
      * @param speed how much it gets done for that, where 1 is as much as any other
      * @param hot whether it is to be relieved of work now
      * @param relief what its machine is to give up for lack of CPU
+     * @param starvedSeconds for how long its machine has lacked CPU lately
      */
-    public record Effort(double busy, double speed, boolean hot, Relief relief) {
-        public static final Effort UNKNOWN = new Effort(0, 1, false, Relief.NONE);
+    public record Effort(double busy, double speed, boolean hot, Relief relief, double starvedSeconds) {
+        public static final Effort UNKNOWN = new Effort(0, 1, false, Relief.NONE, 0);
+
+        /** More than a single report counts for. */
+        private static final double HICCUP_SECONDS = 10;
+
+        private static final double TIMES_STARVED_WHEN_WORSE = 1.25;
 
         private static final double BUSY_MAX_TO_TAKE_WORK = 0.7;
+        private static final double BUSY_MIN_TO_CLEAR = 0.4;
 
         /** A move costs both ends, so one between two busy nodes only feeds an overload. */
         boolean hasTimeToSpare() {
@@ -78,6 +85,28 @@ public record Observations(
 
         public boolean isStarved() {
             return relief != Relief.NONE;
+        }
+
+        /** Whether its machine has lately got its cores about as well as the other's, or better. */
+        boolean isAsSteadyAs(Effort other) {
+            return starvedSeconds <= TIMES_STARVED_WHEN_WORSE * other.starvedSeconds + HICCUP_SECONDS;
+        }
+
+        boolean mayRelieve(Effort starved, double moveSeconds) {
+            return !isStarved() && starved.isWorseThan(starvedSeconds, moveSeconds);
+        }
+
+        /**
+         * Whether its machine has been starved for twice that long, and for as long as a move takes on top. Work that starves
+         * whoever has it is therefore passed on ever more rarely.
+         */
+        boolean isWorseThan(double otherSeconds, double moveSeconds) {
+            return starvedSeconds >= 2 * otherSeconds + moveSeconds;
+        }
+
+        /** Whether the loop would be faster without its other work, as far as is known. */
+        boolean isWorthClearing() {
+            return busy >= BUSY_MIN_TO_CLEAR || busy == 0;
         }
 
         /** Where nothing is measured, the estimates of work must do. */

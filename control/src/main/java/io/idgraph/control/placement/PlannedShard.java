@@ -42,6 +42,12 @@ final class PlannedShard {
 
     boolean moving;
 
+    /** Whether {@link BusyHomes} keeps it for a tenant's home. */
+    boolean isKept;
+
+    /** Whether all else is to leave it and its loops. */
+    boolean isBeingCleared;
+
     /** How many of the nodes that have it now are down. */
     int silentReplicas;
 

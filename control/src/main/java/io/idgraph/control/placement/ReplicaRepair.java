@@ -117,7 +117,7 @@ final class ReplicaRepair {
 
     /** Waits for one of the targets to be free, rather than take a worse one and copy the shard twice. */
     private void replace(PlannedShard shard, Host leaving, List<Host> targets) {
-        Host.cheapest(targets.stream().filter(layout::canReceive), shard.weight)
+        Host.cheapest(Host.preferred(targets).stream().filter(layout::canReceive), shard.weight)
                 .ifPresent(target -> layout.moveReplica(shard, leaving, target));
     }
 

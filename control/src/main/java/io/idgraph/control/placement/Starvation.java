@@ -7,8 +7,7 @@ import java.util.Map;
 /**
  * Decides what to take from machines that do not get their cores. Leaderships go first, since that copies nothing.
  *
- * <p>A machine that has been relieved looks well, so only giving it work again can show whether it is. Each relapse
- * puts the next such trial off for longer.
+ * <p>A machine that has been relieved looks well, so the time that each has been starved is remembered, and fades slowly.
  */
 final class Starvation {
     /** A single report may be of a hiccup. */
@@ -20,47 +19,49 @@ final class Starvation {
     /** For the effect of a step to show. */
     private static final long STEP_MILLIS = 15_000;
 
-    private static final long FIRST_PROBATION_MILLIS = 60_000;
-    private static final int BACKOFF = 4;
-    private static final long PROBATION_MILLIS_MAX = 3_600_000;
+    private static final double HALF_LIFE_MILLIS = 600_000;
 
     private final Map<String, Case> cases = new HashMap<>();
 
     private static final class Case {
         long starvedSince;
         long starvedUntil = Long.MIN_VALUE;
-        long probationMillis;
-        long probationEnds = Long.MIN_VALUE;
         long nextStep;
+        long notedAt;
+        double millisWhenNoted;
 
         Relief relief(long now) {
-            if (now >= probationEnds) {
+            if (now >= starvedUntil || notedAt - starvedSince < CONFIRMED_AFTER_MILLIS) {
                 return Relief.NONE;
             }
-            return now < starvedUntil && now >= nextStep && isConfirmed() ? Relief.REPLICAS : Relief.LEADERS;
+            return now >= nextStep ? Relief.REPLICAS : Relief.LEADERS;
         }
 
-        boolean isConfirmed() {
-            return starvedUntil - REPORT_LASTS_MILLIS - starvedSince >= CONFIRMED_AFTER_MILLIS;
+        double seconds(long now) {
+            return millisWhenNoted * Math.pow(0.5, (now - notedAt) / HALF_LIFE_MILLIS) / 1_000;
         }
     }
 
     /** One of the node's loops says that it is starved. */
     void note(String node, long now) {
-        cases.values().removeIf(old -> now - 2 * PROBATION_MILLIS_MAX > old.starvedUntil);
+        cases.values().removeIf(old -> old.seconds(now) < 1);
         Case known = cases.computeIfAbsent(node, _ -> new Case());
+        if (known.relief(now) == Relief.NONE) {
+            known.nextStep = now + STEP_MILLIS;
+        }
         if (now >= known.starvedUntil) {
             known.starvedSince = now;
         }
-        known.starvedUntil = now + REPORT_LASTS_MILLIS;
-        if (known.isConfirmed()) {
-            if (known.relief(now) == Relief.NONE) {
-                known.probationMillis =
-                        Math.clamp(BACKOFF * known.probationMillis, FIRST_PROBATION_MILLIS, PROBATION_MILLIS_MAX);
-                known.nextStep = now + STEP_MILLIS;
-            }
-            known.probationEnds = now + known.probationMillis;
-        }
+        long until = now + REPORT_LASTS_MILLIS;
+        known.millisWhenNoted = 1_000 * known.seconds(now) + (until - Math.max(now, known.starvedUntil));
+        known.notedAt = now;
+        known.starvedUntil = until;
+    }
+
+    /** For how long the node has been starved. What is ten minutes old counts half. */
+    double seconds(String node, long now) {
+        Case known = cases.get(node);
+        return known == null ? 0 : known.seconds(now);
     }
 
     /** By node. If over a third are starved, the rest could not carry their work, and none is relieved. */

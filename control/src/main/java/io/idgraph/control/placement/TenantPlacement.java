@@ -44,6 +44,7 @@ final class TenantPlacement {
                 .filter(shard -> shard.hosts.stream().allMatch(Host::isMember))
                 // A move there would stop halfway, and keep its room on every node meanwhile.
                 .filter(shard -> !shard.isShortOfDisk)
+                .filter(shard -> !shard.isKept)
                 .toList();
     }
 
@@ -76,6 +77,11 @@ final class TenantPlacement {
                 - cell.tenants.stream().filter(tenant -> tenant.moving).count();
         for (PlannedShard shard : openShards) {
             if (allowance > 0 && isStranded(shard) && shrink(shard)) {
+                allowance--;
+            }
+        }
+        for (PlannedShard shard : cell.soundShards()) {
+            if (allowance > 0 && shard.isBeingCleared && clear(shard)) {
                 allowance--;
             }
         }
@@ -259,11 +265,30 @@ final class TenantPlacement {
         return moved > 0;
     }
 
-    /** The heaviest stays, so a giant ends up with the shard to itself and is never copied. */
+    private boolean clear(PlannedShard shard) {
+        int moved = 0;
+        for (PlannedTenant.Part part : movableParts(shard)) {
+            if (moved < PARTS_SHED_MAX && part.tenant().mayMove()) {
+                moved += move(part, shard, cheapest(part, shard, _ -> true, Fill.AMPLE)) ? 1 : 0;
+            }
+        }
+        return moved > 0;
+    }
+
+    /**
+     * The heaviest stays, so a giant ends up with the shard to itself and is never copied. So does the busiest of the spread
+     * tenants' homes, unless it would free memory: all of a tenant stops while its home moves.
+     */
     private List<PlannedTenant.Part> movableParts(PlannedShard shard) {
+        Optional<PlannedTenant.Part> busiestHome = shard.parts.stream()
+                .filter(part -> !part.isSlice())
+                .max(Comparator.comparingDouble(part -> part.weight().work()))
+                .filter(part -> shard.isKept
+                        || part.weight().bytes() <= layout.floor().bytes());
         return shard.parts.stream()
                 .sorted(Comparator.comparingDouble(part -> -shard.contents.strainOf(part.weight())))
-                .skip(1)
+                .skip(shard.isKept ? 0 : 1)
+                .filter(part -> busiestHome.filter(part::equals).isEmpty())
                 .filter(part -> part.tenant().mayMove()
                         && part.tenant().cell().equals(cell)
                         && part.weight().bytes() + part.weight().work() > 0)

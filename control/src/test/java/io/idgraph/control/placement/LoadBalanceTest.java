@@ -98,8 +98,8 @@ class LoadBalanceTest {
         int moves = moves();
 
         for (String hottest : cluster.health.keySet()) {
-            cluster.health.keySet().forEach(node -> cluster.efforts.put(node, new Effort(0.75, 1, false, Relief.NONE)));
-            cluster.efforts.put(hottest, new Effort(1, 0.5, true, Relief.NONE));
+            cluster.health.keySet().forEach(node -> cluster.efforts.put(node, new Effort(0.75, 1, false, Relief.NONE, 0)));
+            cluster.efforts.put(hottest, new Effort(1, 0.5, true, Relief.NONE, 0));
             cluster.round();
         }
 
@@ -109,7 +109,7 @@ class LoadBalanceTest {
     @Test
     void aStarvedMachineIsRelievedAlthoughItHasFallenBehind() {
         cluster.health.put("n7", Health.RECOVERING);
-        cluster.efforts.put("n7", new Effort(1, 1, false, Relief.REPLICAS));
+        cluster.efforts.put("n7", new Effort(1, 1, false, Relief.REPLICAS, 30));
         assertThat(cluster.byNode(_ -> 1)).containsKey("n7");
 
         cluster.settle();
