@@ -102,7 +102,8 @@ public final class Routes {
         return isSpread(tenant) ? Optional.empty() : Optional.ofNullable(homeShards.get(tenant));
     }
 
-    boolean isSpread(String tenant) {
+    /** Whether the tenant has slices on several shards. */
+    public boolean isSpread(String tenant) {
         return spread.containsKey(tenant);
     }
 

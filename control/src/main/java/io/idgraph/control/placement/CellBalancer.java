@@ -49,7 +49,8 @@ final class CellBalancer {
 
     private static boolean isFull(Cell cell, Weight allLoad, Weight allCapacity) {
         double share = cell.load().bytes() / cell.capacity().bytes();
-        return ShardEntry.REPLICAS * share > FILLED_SHARE_MIN && standsOut(share, allLoad.bytes() / allCapacity.bytes());
+        return ShardEntry.REPLICAS * share > FILLED_SHARE_MIN
+                && standsOut(share, allLoad.bytes() / allCapacity.bytes());
     }
 
     private boolean isBusy(Cell cell, Weight allLoad, Weight allCapacity) {

@@ -74,7 +74,8 @@ final class LeaderBalancer {
         Host from = visited.getLast();
         List<Host> takers = Host.preferred(shard.hosts.stream()
                 .filter(host -> host.isAvailable() && !host.effort.isStarved() && !visited.contains(host))
-                .filter(host -> from.effort.isStarved() ? host.effort.mayRelieve(from.effort, 0) : host.welcomesWorkOf(from))
+                .filter(host ->
+                        from.effort.isStarved() ? host.effort.mayRelieve(from.effort, 0) : host.welcomesWorkOf(from))
                 .toList());
         Chain best = null;
         for (Host to : takers) {

@@ -33,7 +33,8 @@ final class ShardSupply {
                     .mapToInt(tenant -> Math.max(tenant.partitions, tenant.slices.size()))
                     .max()
                     .orElse(0);
-            asked += (int) cell.shards.stream().filter(shard -> shard.isBeingCleared).count();
+            asked += (int)
+                    cell.shards.stream().filter(shard -> shard.isBeingCleared).count();
             cell.shards.stream()
                     .filter(shard -> !counts(shard))
                     .forEach(shard -> layout.changes.add(new Change.ShardGivenUp(shard.id())));

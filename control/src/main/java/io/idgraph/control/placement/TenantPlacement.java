@@ -283,8 +283,8 @@ final class TenantPlacement {
         Optional<PlannedTenant.Part> busiestHome = shard.parts.stream()
                 .filter(part -> !part.isSlice())
                 .max(Comparator.comparingDouble(part -> part.weight().work()))
-                .filter(part -> shard.isKept
-                        || part.weight().bytes() <= layout.floor().bytes());
+                .filter(part ->
+                        shard.isKept || part.weight().bytes() <= layout.floor().bytes());
         return shard.parts.stream()
                 .sorted(Comparator.comparingDouble(part -> -shard.contents.strainOf(part.weight())))
                 .skip(shard.isKept ? 0 : 1)

@@ -98,7 +98,9 @@ class LoadBalanceTest {
         int moves = moves();
 
         for (String hottest : cluster.health.keySet()) {
-            cluster.health.keySet().forEach(node -> cluster.efforts.put(node, new Effort(0.75, 1, false, Relief.NONE, 0)));
+            cluster.health
+                    .keySet()
+                    .forEach(node -> cluster.efforts.put(node, new Effort(0.75, 1, false, Relief.NONE, 0)));
             cluster.efforts.put(hottest, new Effort(1, 0.5, true, Relief.NONE, 0));
             cluster.round();
         }

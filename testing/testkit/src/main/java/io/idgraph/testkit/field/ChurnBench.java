@@ -64,11 +64,9 @@ public final class ChurnBench {
                     ? 1
                     : Math.max(2, router.nodes().size());
             byte[] policy = Json.bytes(Map.of("expire_after_days", Map.of("cookie", 1), "partitions", partitions));
-            router.learn(
-                    tenant,
-                    api.require(new Request("PUT", Request.tenant(tenant).target(), policy))
-                            .json());
+            api.require(new Request("PUT", Request.tenant(tenant).target(), policy));
         }
+        router.renew();
         long start = System.nanoTime();
         var workers = new Workers();
         var writes = new Turns(workers, WRITES_PER_SECOND, seconds, turn -> {

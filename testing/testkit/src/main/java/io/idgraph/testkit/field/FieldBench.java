@@ -84,11 +84,15 @@ public final class FieldBench {
         var tally = new Tally();
         var positions = new Run.Positions[population.tenants().size()];
         var router = new Router(api, population.tenants());
+        // One call for all, since 30 drivers that asked about each of 2,400 tenants needed most of a minute.
+        JsonNode usage = Ledger.usageIn(api);
         Workers.forEach(population.tenants(), CALLS_AT_ONCE, tenant -> {
-            JsonNode info = api.require(Request.tenant(tenant.name())).json();
-            positions[tenant.rank()] = new Run.Positions(
-                    info.path("position").asLong(), tally.ledger().of(tenant.name()));
-            router.learn(tenant.name(), info);
+            // A log reaches at least as far as its count of events.
+            JsonNode reached = usage.has(tenant.name())
+                    ? usage.path(tenant.name()).path("events")
+                    : api.require(Request.tenant(tenant.name())).json().path("position");
+            positions[tenant.rank()] =
+                    new Run.Positions(reached.asLong(), tally.ledger().of(tenant.name()));
         });
         if (keepsLedger && schedule.driver() == 0) {
             tally.ledger().open(api, population);

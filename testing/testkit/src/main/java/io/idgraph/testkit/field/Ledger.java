@@ -181,7 +181,7 @@ public final class Ledger {
         saved.path("tenants").forEachEntry((tenant, counts) -> of(tenant).add(counts));
     }
 
-    private static JsonNode usageIn(Api api) throws IOException {
+    static JsonNode usageIn(Api api) throws IOException {
         return api.require(Request.get("/v1/usage")).json().path("tenants");
     }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.testkit.field;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.client.Routes;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.ClusterView;
@@ -11,8 +10,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -23,11 +20,7 @@ final class Router {
     private static final Duration RENEWAL_TIME = Duration.ofSeconds(2);
 
     private final Api api;
-    private final ClusterView view;
     private final List<URI> nodes;
-    /** For a release that publishes no routes: the home's leader, if the tenant has one shard. */
-    private final Map<String, URI> leaders = new ConcurrentHashMap<>();
-
     private final Set<URI> silent = ConcurrentHashMap.newKeySet();
     private final List<Tenant> tenants;
     private volatile Routes routes = Routes.NONE;
@@ -37,17 +30,9 @@ final class Router {
         this.tenants = tenants;
         this.cellsByRank = new int[tenants.size()];
         this.api = api;
-        this.view = ClusterView.of(api.require(Request.cluster()));
+        var view = ClusterView.of(api.require(Request.cluster()));
         this.nodes = view.nodes().values().stream().map(ClusterView.Node::url).toList();
         take(api.insist(Request.routes()));
-    }
-
-    void learn(String tenant, JsonNode info) {
-        if (info.path("shards").size() == 1) {
-            view.leaderOf(info.path("home").asText())
-                    .map(view.nodes()::get)
-                    .ifPresent(leader -> leaders.put(tenant, leader.url()));
-        }
     }
 
     void renew() {
@@ -89,11 +74,11 @@ final class Router {
 
     /** A spread tenant's go to any node, since its home is what limits it and should not parse as well. */
     URI forWrites(String tenant) {
-        return leaders.containsKey(tenant) ? firstOf(routes.forWrites(tenant), tenant) : anyNode();
+        return routes.isSpread(tenant) ? anyNode() : firstOf(routes.forWrites(tenant));
     }
 
     URI forLookup(String tenant, String identifier) {
-        return firstOf(routes.forLookup(tenant, identifier), tenant);
+        return firstOf(routes.forLookup(tenant, identifier));
     }
 
     private URI anyOf(List<URI> all) {
@@ -101,10 +86,8 @@ final class Router {
         return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
     }
 
-    private URI firstOf(List<URI> routed, String tenant) {
-        return routed.isEmpty()
-                ? Objects.requireNonNullElseGet(leaders.get(tenant), this::anyNode)
-                : answering(routed).getFirst();
+    private URI firstOf(List<URI> routed) {
+        return routed.isEmpty() ? anyNode() : answering(routed).getFirst();
     }
 
     private List<URI> answering(List<URI> candidates) {
