@@ -7,14 +7,17 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** An expected failure of a call, with a message fit for users. */
-public final class ServiceException extends RuntimeException {
+/**
+ * An expected failure of a call, with a message fit for users. An overloaded node makes very many, so none has a stack trace. A
+ * future would wrap any other kind of exception in a {@link CompletionException} that has one.
+ */
+public final class ServiceException extends CompletionException {
     private static final long serialVersionUID = 1;
 
     private final Failure failure;
 
     public ServiceException(Failure failure, String message) {
-        super(message, null, false, false);
+        super(message, null);
         this.failure = failure;
     }
 
@@ -30,8 +33,8 @@ public final class ServiceException extends RuntimeException {
     /** Classifies whatever a future failed with. Anything unexpected is reported here, since futures would hide it. */
     public static ServiceException of(Throwable thrown) {
         return switch (thrown) {
-            case CompletionException wrapper -> of(Objects.requireNonNull(wrapper.getCause()));
             case ServiceException expected -> expected;
+            case CompletionException wrapper -> of(Objects.requireNonNull(wrapper.getCause()));
             case NotLeaderException _ -> new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed");
             case MalformedException malformed -> new ServiceException(Failure.INVALID, "" + malformed.getMessage());
             default -> {
@@ -43,6 +46,11 @@ public final class ServiceException extends RuntimeException {
 
     public Failure failure() {
         return failure;
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
     }
 
     @Override

@@ -24,6 +24,9 @@ final class Readers {
             ViewRenewals renewals,
             RoundPace pace,
             ReadRounds rounds,
+            ReadLines forNewest,
+            ReadLines forPositions,
+            ReadLines toSlices,
             WindowKeeper keeper,
             Directory directory,
             LookupBatch loopsBatch) {}
@@ -48,6 +51,9 @@ final class Readers {
                 new ViewRenewals(loop, calls, directory, router),
                 pace,
                 new ReadRounds(loop, calls, directory, shards, pace),
+                new ReadLines(loop),
+                new ReadLines(loop),
+                new ReadLines(loop),
                 new WindowKeeper(loop),
                 directory,
                 new LookupBatch());

@@ -9,8 +9,10 @@ import io.idgraph.cluster.read.ViewReply;
 import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.shard.ReadWindow;
 import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.InquiryRunner.Asker;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.CounterJump;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.Feature;
@@ -25,10 +27,12 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -370,7 +374,10 @@ final class TenantReader {
             out.zigzag(atLeast).zigzag(Publication.placedEpochOf(known));
             query.writeTo(out.optional(asked, ViewReply::writeKeys));
         };
-        return router.call(tenant, Method.READ, body, atLeast, !query.canBeLong(), deadline)
+        Supplier<CompletableFuture<ByteReader>> call =
+                () -> router.call(tenant, Method.READ, body, atLeast, !query.canBeLong(), deadline);
+        ReadLines lines = atLeast == IdentityService.LATEST ? context.forNewest() : context.forPositions();
+        return (query.canBeLong() ? call.get() : lines.send(router.lastKnown(tenant), atLeast, deadline, call))
                 .thenCompose(reply -> {
                     boolean isWhole = reply.bool();
                     if (isWhole) {
@@ -385,8 +392,17 @@ final class TenantReader {
     }
 
     private <R> CompletableFuture<R> askSlices(Query<R> query, ReadPoint point, long deadline) {
-        return Futures.attempt(() -> InquiryRunner.run(
-                query.open(point.planner(keys)),
-                questions.forReader(router.lastKnown(tenant), point, query.canBeLong(), deadline)));
+        Address home = router.lastKnown(tenant);
+        Asker direct = questions.forReader(home, point, query.canBeLong(), deadline);
+        Asker inLine = (shard, question) -> shard == Placement.HOME
+                ? context.forPositions().send(home, point.position(), deadline, () -> direct.ask(shard, question))
+                : context.toSlices()
+                        .send(
+                                new Address(shard, tenant.id()),
+                                point.view().epochOf(shard),
+                                deadline,
+                                () -> direct.ask(shard, question));
+        return Futures.attempt(
+                () -> InquiryRunner.run(query.open(point.planner(keys)), query.canBeLong() ? direct : inLine));
     }
 }

@@ -35,12 +35,14 @@ public final class HomeRouter {
     private final Loop loop;
     private final GroupCalls groups;
     private final Directory directory;
+    private final HomeSearches searches;
     private final Map<Integer, Forwarding> forwardings = new HashMap<>();
 
     public HomeRouter(Loop loop, GroupCalls groups, Directory directory) {
         this.loop = loop;
         this.groups = groups;
         this.directory = directory;
+        searches = new HomeSearches(loop, groups, this::remember);
     }
 
     /** A shard that has been the home. The entry may be of any age. */
@@ -67,8 +69,7 @@ public final class HomeRouter {
     /** For a request that is made for each shard, and of which a copy may have been sent before. */
     public CompletableFuture<ByteReader> toLeader(
             TenantEntry tenant, Method method, IntFunction<ByteWriter> requestTo, UnknownOutcome doubt, long deadline) {
-        return new Call(method, (to, _) -> requestTo.apply(to.shard()), doubt, Target.LEADER, deadline)
-                .attempt(lastKnown(tenant), 0);
+        return new Call(tenant, method, (to, _) -> requestTo.apply(to.shard()), doubt, Target.LEADER, deadline).start();
     }
 
     /** With a least position any replica may answer; without one, only the leader. */
@@ -93,7 +94,7 @@ public final class HomeRouter {
             TenantEntry tenant, Method method, Body body, long atLeast, Target ifAnyWillDo, long deadline) {
         Request request = (to, forwarded) -> to.request().add(out -> body.writeTo(out, forwarded));
         Target target = atLeast == IdentityService.LATEST ? Target.LEADER : ifAnyWillDo;
-        return new Call(method, request, new UnknownOutcome(), target, deadline).attempt(lastKnown(tenant), 0);
+        return new Call(tenant, method, request, new UnknownOutcome(), target, deadline).start();
     }
 
     /** For a read that may meet the tenant's end at a slice. */
@@ -125,6 +126,21 @@ public final class HomeRouter {
                 : ServiceException.failed(Failure.UNAVAILABLE, "the tenant is being deleted");
     }
 
+    static ServiceException moving() {
+        return new ServiceException(Failure.UNAVAILABLE, "the tenant is moving to another shard");
+    }
+
+    static Address successor(Address former, ServiceException moved) {
+        return new Address(Integer.parseInt(moved.getMessage()), former.tenant());
+    }
+
+    private void remember(Address home) {
+        TenantEntry entry = directory.cachedTenant(home.tenant());
+        if (entry != null) {
+            forwardings.put(home.tenant(), new Forwarding(entry.home(), home.shard()));
+        }
+    }
+
     private enum Target {
         LEADER,
         LEADER_FIRST,
@@ -145,13 +161,15 @@ public final class HomeRouter {
     private record Forwarding(int listed, int home) {}
 
     private final class Call {
+        private final TenantEntry tenant;
         private final Method method;
         private final Request requests;
         private final UnknownOutcome doubt;
         private final Target target;
         private final long deadline;
 
-        Call(Method method, Request requests, UnknownOutcome doubt, Target target, long deadline) {
+        Call(TenantEntry tenant, Method method, Request requests, UnknownOutcome doubt, Target target, long deadline) {
+            this.tenant = tenant;
             this.method = method;
             this.requests = requests;
             this.doubt = doubt;
@@ -159,7 +177,14 @@ public final class HomeRouter {
             this.deadline = deadline;
         }
 
-        CompletableFuture<ByteReader> attempt(Address to, int hops) {
+        CompletableFuture<ByteReader> start() {
+            CompletableFuture<Address> search = searches.joinIfAny(tenant.id(), deadline);
+            return search == null
+                    ? attempt(lastKnown(tenant), 0)
+                    : search.thenCompose(_ -> attempt(lastKnown(tenant), 0));
+        }
+
+        private CompletableFuture<ByteReader> attempt(Address to, int hops) {
             ByteWriter request = requests.to(to, hops > 0);
             var reply = switch (target) {
                 case LEADER -> groups.toLeader(to.shard(), method, request, doubt, deadline);
@@ -167,22 +192,14 @@ public final class HomeRouter {
                 case QUICK_REPLICA -> groups.toAnyReplica(to.shard(), method, request, true, deadline);
                 case ANY_REPLICA -> groups.toAnyReplica(to.shard(), method, request, deadline);
             };
-            return (hops == 0 ? reply : reply.whenComplete((_, thrown) -> remember(to, thrown == null)))
-                    .exceptionallyCompose(thrown -> follow(to, hops, ServiceException.of(thrown)));
-        }
-
-        private void remember(Address home, boolean answered) {
-            TenantEntry entry = directory.cachedTenant(home.tenant());
-            if (answered && entry != null) {
-                forwardings.put(home.tenant(), new Forwarding(entry.home(), home.shard()));
-            }
+            return reply.exceptionallyCompose(thrown -> follow(to, hops, ServiceException.of(thrown)));
         }
 
         /** The home may have moved back unseen. Only while it is moving is the directory likely to be behind. */
-        private void forgetUnlessMoving(int tenant) {
-            TenantEntry entry = directory.cachedTenant(tenant);
+        private void forgetUnlessMoving() {
+            TenantEntry entry = directory.cachedTenant(tenant.id());
             if (entry == null || entry.home() == entry.wantedHome()) {
-                forwardings.remove(tenant);
+                forwardings.remove(tenant.id());
             }
         }
 
@@ -199,17 +216,21 @@ public final class HomeRouter {
             boolean inDoubt = hops > 0 && error.failure().isRefusal();
             if (!moved && !stillOnItsWay && !inDoubt) {
                 if (error.failure() == Failure.UNAVAILABLE) {
-                    forgetUnlessMoving(from.tenant());
+                    forgetUnlessMoving();
                 }
                 return CompletableFuture.failedFuture(error);
             }
-            remember(from, inDoubt);
             long pauseMillis = inDoubt ? OVERLOAD_PAUSE_MILLIS : PAUSE_MILLIS;
             if (loop.millis() + pauseMillis >= deadline) {
-                return ServiceException.failed(Failure.UNAVAILABLE, "the tenant is moving to another shard");
+                return CompletableFuture.failedFuture(moving());
             }
-            Address next = moved ? new Address(Integer.parseInt(error.getMessage()), from.tenant()) : from;
-            return Futures.sleep(loop, hops == 0 ? 0 : pauseMillis).thenCompose(_ -> attempt(next, hops + 1));
+            if (inDoubt) {
+                return Futures.sleep(loop, pauseMillis).thenCompose(_ -> attempt(from, hops + 1));
+            }
+            Address named = moved ? successor(from, error) : from;
+            return (hops == 0 ? CompletableFuture.completedFuture(null) : Futures.sleep(loop, pauseMillis))
+                    .thenCompose(_ -> searches.find(named, () -> lastKnown(tenant), deadline))
+                    .thenCompose(found -> attempt(found, hops + 1));
         }
     }
 }

@@ -52,6 +52,10 @@ final class Waiters {
         return waiting.isEmpty();
     }
 
+    int size() {
+        return waiting.size();
+    }
+
     void recheck() {
         if (isEmpty) {
             return;

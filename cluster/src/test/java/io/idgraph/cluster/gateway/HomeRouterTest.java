@@ -43,6 +43,7 @@ class HomeRouterTest {
                     : CompletableFuture.completedFuture(new ByteWriter());
         });
 
+        calls.serve(Method.DESCRIBE_TENANT, (_, _) -> CompletableFuture.completedFuture(new ByteWriter()));
         var patient = router.toLeader(TENANT, Method.WRITE_EVENTS, (_, _) -> {}, start + 7_000);
         var hasty = router.toLeader(TENANT, Method.WRITE_EVENTS, (_, _) -> {}, start + 1_000);
         world.runFor(3_000);

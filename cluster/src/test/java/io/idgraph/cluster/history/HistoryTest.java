@@ -138,7 +138,7 @@ class HistoryTest {
         append(history, 1, 1, 5);
         machine.drive().corrupt("scratch-history", 100);
 
-        assertThatThrownBy(() -> positions(history, 1)).hasCauseInstanceOf(ServiceException.class);
+        assertThatThrownBy(() -> positions(history, 1)).isInstanceOf(ServiceException.class);
         assertThat(damage).hasSize(1);
         assertThat(chunksOf(history).limit(100)).doesNotContainNull();
     }

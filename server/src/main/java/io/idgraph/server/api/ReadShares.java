@@ -7,7 +7,6 @@ import io.idgraph.server.http.FairQueue;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -118,8 +117,7 @@ final class ReadShares {
     }
 
     private static boolean wasPutOff(Throwable thrown) {
-        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-        return cause instanceof ServiceException error && error.failure() == Failure.OVERLOADED;
+        return thrown instanceof ServiceException error && error.failure() == Failure.OVERLOADED;
     }
 
     private static AdmissionQueue turns(int weightMax) {
