@@ -8,7 +8,7 @@ from cluster import Cluster
 from conftest import PATIENCE, new_tenant
 from stub import NOW
 
-from idgraph import Client, Event, IdgraphError, Result, SendError, Tenant
+from idgraph import Client, Event, IdgraphError, Result, SendError, Stats, Tenant
 
 
 def link(*identifiers: str) -> Event:
@@ -18,6 +18,11 @@ def link(*identifiers: str) -> Event:
 def members(tenant: Tenant, identifier: str) -> set[str]:
     profile = tenant.resolve(identifier, members=True)
     return set(profile.identifiers if profile else ())
+
+
+def test_stats_count_types_sizes_and_held_pairs(shop: Tenant) -> None:
+    results = shop.send([link("login:ada", "cookie:c1"), link("login:bob", "cookie:c1")])
+    assert shop.stats() == Stats(results[-1].position, {"cookie": 1, "login": 2}, {1: 1, 2: 1}, {"type_limit": 1})
 
 
 def test_link_unlink_and_erase_show_in_lookups_and_changes(shop: Tenant) -> None:

@@ -1,6 +1,6 @@
 """The client of idgraph, a distributed identity graph. Begin with `Client`."""
 
-from ._answers import AuditEntry, AuditPage, Change, ChangePage, HeldPair, Ignored, Match, Profile, Result
+from ._answers import AuditEntry, AuditPage, Change, ChangePage, HeldPair, Ignored, Match, Profile, Result, Stats
 from ._client import Client
 from ._errors import IdgraphError, SendError
 from ._event import Event
@@ -22,5 +22,6 @@ __all__ = [
     "Result",
     "SendError",
     "Sender",
+    "Stats",
     "Tenant",
 ]

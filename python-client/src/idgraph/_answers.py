@@ -60,6 +60,15 @@ class Match(Struct, frozen=True):
     conflict: bool
 
 
+class Stats(Struct, frozen=True):
+    """A tenant's exact counts at one position. Sizes are by each bucket's lower end: 1, 2, 4, 8 and so on."""
+
+    as_of: int
+    identifiers_by_type: dict[str, int]
+    profiles_by_size: dict[int, int]
+    held_by_reason: dict[str, int]
+
+
 class Change(Struct, frozen=True, rename={"from_ids": "from", "to_ids": "to"}):
     """An event's net effect on profiles."""
 

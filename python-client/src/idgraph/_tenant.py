@@ -7,7 +7,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from ._answers import ChangePage, Match, Profile, Result
+from ._answers import ChangePage, Match, Profile, Result, Stats
 from ._backlog import checked_name
 from ._caller import Call, Caller, Kind
 from ._errors import IdgraphError, SendError
@@ -24,11 +24,17 @@ class _Resolved(msgspec.Struct):
     profiles: list[Profile | None]
 
 
+class _Described(msgspec.Struct):
+    position: int
+
+
 _Read = TypeVar("_Read", Profile, _Resolved, Match)
 _PROFILE = msgspec.json.Decoder(Profile).decode
 _RESOLVED = msgspec.json.Decoder(_Resolved).decode
 _MATCH = msgspec.json.Decoder(Match).decode
 _CHANGES = msgspec.json.Decoder(ChangePage).decode
+_DESCRIBED = msgspec.json.Decoder(_Described).decode
+_STATS = msgspec.json.Decoder(Stats).decode
 
 
 def _member_fields(members: bool, types: Sequence[str] | None, limit: int | None) -> dict[str, object]:
@@ -163,6 +169,12 @@ class Tenant:
         page = self._caller.call(Call(request, way=lambda routes: routes.replicas(self.name))).value
         self._positions.observe(self.name, page.as_of)
         return page
+
+    def stats(self) -> Stats:
+        """Counts the whole tenant, with all that was saved before the call. It needs level 3."""
+        # With a fixed position, a retry takes up the count that has outlasted an attempt.
+        position = self._caller.call(Call(Request("GET", self._path, _DESCRIBED))).value.position
+        return self._caller.call(Call(Request("GET", f"{self._path}/stats", _STATS, {"at_least": position}))).value
 
     def _posted(
         self, fields: dict[str, object], decode: Callable[[bytes], _Read]

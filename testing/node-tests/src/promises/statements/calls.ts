@@ -9,7 +9,7 @@ import { each, type Statements, User } from "./user.js";
 export const EVENTS_KEPT = 20_000;
 const put = (body: unknown): Call => ({ method: "PUT", body });
 const READS = ["", "/resolve?identifier=login:a", "/log", "/held", "/changes", "/export", "/explain?from=a:b&to=a:c"];
-const OPERATOR_READS = ["/links?identifier=login:a", "/blocked", "/hotspots", "/refusals"];
+const OPERATOR_READS = ["/links?identifier=login:a", "/blocked", "/hotspots", "/refusals", "/stats"];
 
 export const calls: Statements = {
   async "a policy has defaults, changes field by field, and is logged whole"(user) {

@@ -146,6 +146,12 @@ public final class Tenant {
         return call(Request.get(), TenantInfo.class);
     }
 
+    /** Counts the whole tenant, with all that was saved before the call. It needs level 3. */
+    public Stats stats() {
+        // With a fixed position, a retry takes up the count that has outlasted an attempt.
+        return call(Request.get("stats").with("at_least", info().position()), Stats.class);
+    }
+
     /** Saves the events in order and waits for their results, one for each. */
     public List<Result> send(List<Event> events) {
         return send(EventFormat.NATIVE.request(), events);

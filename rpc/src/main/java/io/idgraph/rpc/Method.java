@@ -97,7 +97,9 @@ public enum Method {
     CLAIM_VIEWS,
     DELIVER_EARLY_WRITE_SET,
     APPEND_AUDIT,
-    READ_AUDIT;
+    READ_AUDIT,
+    COUNT_TENANT,
+    COUNT_SLICE;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {

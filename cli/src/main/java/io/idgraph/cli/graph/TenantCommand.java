@@ -21,10 +21,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "tenant",
-        description = "Create, show, list and delete tenants, and change their policy and quota.",
+        description = "Create, show, count, list and delete tenants, and change their policy and quota.",
         subcommands = {
             TenantCommand.Create.class,
             TenantCommand.Show.class,
+            TenantCommand.Stats.class,
             TenantCommand.Policy.class,
             TenantCommand.SetQuota.class,
             TenantCommand.Recover.class,
@@ -80,6 +81,14 @@ public final class TenantCommand {
         @Override
         Request request(Tenant tenant) {
             return Request.get();
+        }
+    }
+
+    @Command(name = "stats", description = "Count identifiers by type, profiles by size and held pairs by reason.")
+    static final class Stats extends Named {
+        @Override
+        Request request(Tenant tenant) {
+            return Request.get("stats").with("at_least", tenant.info().position());
         }
     }
 

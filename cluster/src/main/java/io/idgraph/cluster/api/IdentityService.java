@@ -53,6 +53,12 @@ public interface IdentityService {
 
     CompletableFuture<TenantInfo> describe(TenantEntry tenant);
 
+    /**
+     * Reads the whole tenant, unless a recent count is at the least position. Fails as overloaded while the count goes
+     * on, and names the position with which a later call joins it. It needs level 3.
+     */
+    CompletableFuture<TenantStats> stats(TenantEntry tenant, long atLeast);
+
     /** Reads the whole tenant. Fails as overloaded while the count goes on, which a later call then joins. */
     CompletableFuture<List<TypeCount>> countTypes(TenantEntry tenant, List<String> types);
 

@@ -16,6 +16,7 @@ import io.idgraph.cluster.api.RestoreProgress;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.api.TenantStats;
 import io.idgraph.cluster.api.Upgrades;
 import io.idgraph.cluster.comparison.Comparisons;
 import io.idgraph.cluster.flow.ShardCredit;
@@ -199,6 +200,16 @@ public final class Gateway {
         @Override
         public CompletableFuture<TenantInfo> describe(TenantEntry tenant) {
             return descriptions.latest(tenant, readDeadline());
+        }
+
+        @Override
+        public CompletableFuture<TenantStats> stats(TenantEntry tenant, long atLeast) {
+            if (!Feature.TENANT_STATS.isOnAt(directory.level())) {
+                return ServiceException.failed(
+                        Failure.CONFLICT, "stats are counted only after idgraph upgrade finalize");
+            }
+            long deadline = readDeadline();
+            return router.tellingEnded(tenant, new StatsReader(loop, router, tenant, deadline).read(atLeast), deadline);
         }
 
         @Override

@@ -15,6 +15,7 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Purges;
 import io.idgraph.cluster.state.View;
+import io.idgraph.cluster.stats.TenantCounts;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.ReadPlanner;
@@ -62,6 +63,7 @@ public final class HomeReads {
         calls.serve(Method.CLAIM_VIEWS, (_, in) -> claimViews(in));
         calls.serve(Method.READ_EXCLUSIVELY, (_, in) -> readExclusively(Address.read(in), Query.read(in)));
         calls.serve(Method.OPEN_EXPORT, (_, in) -> openExport(Address.read(in)));
+        new TenantCounts(context, shards).serve(calls);
     }
 
     private CompletableFuture<ByteWriter> describe(ByteReader in) {

@@ -218,7 +218,16 @@ public final class PackedIdentifier {
                 encoding(a, offsetA), a, valueOffset(a, offsetA), encoding(b, offsetB), b, valueOffset(b, offsetB));
     }
 
-    private static int compareTypes(byte[] a, int offsetA, byte[] b, int offsetB) {
+    /** Equal for equal types. It reads only the ends of a name. */
+    public static int typeHash(byte[] bytes, int offset) {
+        int code = code(bytes, offset);
+        int length = code == OTHER ? bytes[offset + 1] : 0;
+        return length == 0
+                ? kind(bytes, offset).ordinal()
+                : 31 * (bytes[offset + 2] + 7 * length) + bytes[offset + 1 + length];
+    }
+
+    public static int compareTypes(byte[] a, int offsetA, byte[] b, int offsetB) {
         Kind kind = kind(a, offsetA);
         int byKind = kind.ordinal() - kind(b, offsetB).ordinal();
         if (byKind != 0 || kind != Kind.OTHER) {

@@ -416,6 +416,11 @@ public class Slice implements AutoCloseable {
         return new SliceScan(store, memory);
     }
 
+    /** Shows the table as it is now. It is not for the index or the lookup table. */
+    public RecordSurvey survey(Table table, RecordSurvey.Visitor visitor) {
+        return new RecordSurvey(store, memory, table, visitor);
+    }
+
     public void watch(WriteWatcher watcher) {
         store.watch(watcher);
     }

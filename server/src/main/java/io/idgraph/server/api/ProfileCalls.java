@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.Explanation;
@@ -9,11 +10,15 @@ import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.result.HoldReason;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Reads of a tenant's graph as it stands. */
@@ -30,7 +35,8 @@ record ProfileCalls(Tenants tenants) {
                 Route.get(Route.TENANT + "/links", Access.READ, tenants.withSpelling(this::links)),
                 Route.get(Route.TENANT + "/held", Access.READ, tenants.withSpelling(this::held)),
                 Route.get(Route.TENANT + "/blocked", Access.READ, this::blocked),
-                Route.get(Route.TENANT + "/hotspots", Access.READ, this::hotspots));
+                Route.get(Route.TENANT + "/hotspots", Access.READ, this::hotspots),
+                Route.get(Route.TENANT + "/stats", Access.READ, this::stats));
     }
 
     private CompletableFuture<Response> profile(Call call) {
@@ -119,6 +125,27 @@ record ProfileCalls(Tenants tenants) {
                         json.writeBooleanField("blocked", hub.blocked());
                     });
                 }));
+    }
+
+    /** The connection's floor does not count, or its other reads could keep a long count from ever being new enough. */
+    private CompletableFuture<Response> stats(Call call) {
+        long atLeast = call.atLeast();
+        return tenants.onLoop(call, (service, tenant) -> service.stats(tenant, atLeast))
+                .thenApply(found -> Response.json(json -> {
+                    json.writeNumberField("as_of", found.asOf());
+                    counts(json, "identifiers_by_type", found.counts().identifiersByType(), type -> type);
+                    counts(json, "profiles_by_size", found.counts().profilesBySize(), String::valueOf);
+                    counts(json, "held_by_reason", found.counts().heldByReason(), HoldReason::text);
+                }));
+    }
+
+    private static <K> void counts(JsonGenerator json, String field, Map<K, Long> counts, Function<K, String> name)
+            throws IOException {
+        json.writeObjectFieldStart(field);
+        for (var count : counts.entrySet()) {
+            json.writeNumberField(name.apply(count.getKey()), count.getValue());
+        }
+        json.writeEndObject();
     }
 
     private <R> CompletableFuture<R> read(Call call, Query<R> query, ToLongFunction<R> asOf) {

@@ -186,6 +186,17 @@ class GraphCallsTest {
     }
 
     @Test
+    void statsCountTypesAsSpelledAndSizesByPowersOfTwo() {
+        send("{ts:1, identifiers:['login:a','cookie:c','email:a@b.io']}, {ts:2, identifiers:['login:b','cookie:c']},"
+                + "{ts:3, identifiers:['email_sha256:" + "0123456789abcdef".repeat(4) + "','crm:7']}");
+
+        assertThat(get("/stats"))
+                .isEqualTo(json("{as_of:" + get("").get("position")
+                        + ", identifiers_by_type:{cookie:1, crm:1, email:1, email_sha256:1, login:2},"
+                        + " profiles_by_size:{'1':1, '2':2}, held_by_reason:{type_limit:1}}"));
+    }
+
+    @Test
     void theLogHoldsPoliciesAndNormalisedEvents() {
         send("{id:'e', ts:'1970-01-01T00:00:01Z', identifiers:['cookie:c','EMAIL:A@b.c']}");
 

@@ -99,6 +99,11 @@ class EverydayCommandsTest {
         assertThat(run("log -t day --limit 2").succeeded().out()).hasLineCount(2);
         assertThat(run("changes -t day").succeeded().out()).contains("created", "merged", "split");
         assertThat(run("hotspots -t day").json()).isNotEmpty();
+        assertThat(run("tenant stats day")
+                        .json()
+                        .at("/identifiers_by_type/login")
+                        .asInt())
+                .isEqualTo(2);
         assertThat(run("refusals -t day").json()).isNotEmpty();
         run("export -t day -o " + directory.resolve("all.jsonl")).succeeded();
         assertThat(Files.readAllLines(directory.resolve("all.jsonl"))).hasSize(1 + 3);

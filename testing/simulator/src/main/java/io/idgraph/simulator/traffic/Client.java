@@ -158,7 +158,7 @@ public final class Client {
         } else if (dice < 88) {
             return tenant.explain(via, identifier(), identifier(), leastPosition());
         } else if (dice < 91) {
-            return tenant.describe(via);
+            return tenant.describe(via).thenCombine(tenant.stats(via), Boolean::logicalAnd);
         } else if (dice < 94) {
             return tenant.changes(via, knownPosition(), 1 + random.nextInt(30));
         } else if (dice < 97) {

@@ -266,6 +266,13 @@ public final class Tenant {
         });
     }
 
+    public CompletableFuture<Boolean> stats(SimulatedNode via) {
+        return ask(via, "stats", (service, entry) -> service.stats(entry, Read.LATEST), (span, found) -> {
+            observer.count("stats checked", 1);
+            record(span, Read.LATEST, found.asOf(), Translation.stats(found.counts()));
+        });
+    }
+
     /** Not recorded, since the model's answers have no marks. */
     public CompletableFuture<Boolean> links(SimulatedNode via, String identifier, Consumer<ProfileLinks> onAnswer) {
         return read(

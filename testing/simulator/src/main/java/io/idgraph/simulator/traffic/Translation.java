@@ -3,6 +3,7 @@ package io.idgraph.simulator.traffic;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.answer.HeldPage;
+import io.idgraph.graph.answer.Stats;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Origin;
@@ -107,6 +108,12 @@ final class Translation {
 
     static Read.Held held(HeldPage page) {
         return new Read.Held(reasons(page.held().stream().map(Hold::pair).toList()));
+    }
+
+    static Read.Stats stats(Stats counts) {
+        Map<HoldReason, Long> held = new LinkedHashMap<>();
+        counts.heldByReason().forEach((reason, count) -> held.put(HoldReason.valueOf(reason.name()), count));
+        return new Read.Stats(counts.identifiersByType(), counts.profilesBySize(), held);
     }
 
     private static Map<Pair, HoldReason> reasons(List<HeldPair> pairs) {

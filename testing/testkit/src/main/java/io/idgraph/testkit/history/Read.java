@@ -29,6 +29,11 @@ public record Read(Span span, long atLeast, long asOf, Answer answer) {
     /** The tenant's totals. */
     public record Counts(long identifiers, long profiles, long held) implements Answer {}
 
+    /** The tenant's stats, without counts of 0. */
+    public record Stats(
+            Map<String, Long> identifiersByType, Map<Integer, Long> profilesBySize, Map<HoldReason, Long> heldByReason)
+            implements Answer {}
+
     /** Every held pair. */
     public record Held(Map<Pair, HoldReason> pairs) implements Answer {}
 

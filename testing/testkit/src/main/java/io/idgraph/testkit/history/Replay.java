@@ -1,5 +1,8 @@
 package io.idgraph.testkit.history;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.idgraph.testkit.model.Model;
 import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
@@ -63,6 +66,7 @@ public final class Replay {
             case Read.ById byId -> verifyById(byId);
             case Read.Counts counts -> verifyCounts(counts);
             case Read.Held held -> verifyHeld(held);
+            case Read.Stats stats -> verifyStats(stats);
             case Read.Export export -> verifyExport(export);
             case Read.Explained explained -> verifyPath(explained);
         }
@@ -115,6 +119,22 @@ public final class Replay {
                 .forEach(differences::add);
         if (!differences.isEmpty()) {
             fail(Promise.EXPLICIT, "the list of held pairs is wrong about " + differences);
+        }
+    }
+
+    private void verifyStats(Read.Stats stats) {
+        var expected = new Read.Stats(
+                model.profiles().stream()
+                        .flatMap(profile -> profile.members().stream())
+                        .collect(groupingBy(member -> member.substring(0, member.indexOf(':')), counting())),
+                model.profiles().stream()
+                        .collect(groupingBy(
+                                profile ->
+                                        Integer.highestOneBit(profile.members().size()),
+                                counting())),
+                model.heldPairs().values().stream().collect(groupingBy(reason -> reason, counting())));
+        if (!stats.equals(expected)) {
+            fail(Promise.PREFIX, "the stats are " + stats + ", and not " + expected);
         }
     }
 
