@@ -51,6 +51,7 @@ import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
 import io.idgraph.cluster.shard.WorkScheduler;
+import io.idgraph.cluster.slice.DraftSources;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.slice.SliceWrites;
 import io.idgraph.cluster.write.EventWrites;
@@ -150,8 +151,9 @@ public final class Node {
         var archives = new Archives(platform, control.directory().backups());
         control.reportProblems(archives::problems);
         var meter = new ReadMeter(loop);
+        var sources = new DraftSources(loop, calls, groups, control.directory()::nodesOf);
         var questions = new SliceQuestions(
-                shards, calls, groups, meter, settings.shards().localQuestionBytes());
+                shards, calls, groups, sources, meter, settings.shards().localQuestionBytes());
         capacity = new Capacity(context, shards, calls, groups, replicas, control.directory(), self, siblings);
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());

@@ -49,9 +49,10 @@ public record Drafting(LeaderContext context) {
         ByteWriter request = tenant.writeTo(new ByteWriter());
         view.writeTo(request, View.NO_PLACEMENT_KNOWN);
         request.reserve(bytes + Long.BYTES * (batches.size() + 1));
+        int first = Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()));
         return context.helpers()
                 .delegate(
-                        helpers.get(Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()))),
+                        List.of(helpers.get(first), helpers.get((first + 1) % helpers.size())),
                         Method.DRAFT_EPOCH,
                         request.list(batches, EventBatch::writeTo),
                         reply -> readDraft(reply, batches),

@@ -7,15 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a tenant's waiting writes get their epoch. An epoch's messages and syncs cost the same however few events it
- * has. So on a busy node all tenants' epochs are drafted together, shortly before every second tick.
- * A tenant that has plenty by then takes the tick between too, since one long epoch would keep the others waiting.
+ * has. So on a busy node all tenants' epochs are drafted together, shortly before the collectors' tick.
+ * A tenant that has plenty half way there has an epoch then too, since one long epoch would keep the others waiting.
  */
 final class EpochPace {
 
-    private static final int TICKS_PER_EPOCH = 2;
-
-    /** Drafts begin so early that epochs have run before the collectors' tick, and do not queue behind its writes. */
-    private static final int LEAD_THIRDS_OF_TICK = 2;
+    /** Drafts begin so early that epochs do not queue behind the collectors' writes, and their write sets can join those. */
+    private static final int LEADS_PER_PERIOD = 3;
 
     private final Loop loop;
     private final GroupCommit beat;
@@ -37,11 +35,11 @@ final class EpochPace {
         long now = loop.millis();
         long period = periodMillis();
         if (wait == null && now - lastBegunAt < 2 * period) {
-            long tick = period / TICKS_PER_EPOCH;
-            long delay = period - Math.floorMod(loop.wallMillis() + tick * LEAD_THIRDS_OF_TICK / 3, period);
-            wait = delay <= tick
+            long half = period / 2;
+            long delay = period - Math.floorMod(loop.wallMillis() + period / LEADS_PER_PERIOD, period);
+            wait = delay <= half
                     ? loop.schedule(delay, this::fallDue)
-                    : loop.schedule(delay - tick, () -> fallDueBy(now + delay));
+                    : loop.schedule(delay - half, () -> fallDueBy(now + delay));
         }
         return wait == null || hasWaited;
     }
@@ -80,6 +78,6 @@ final class EpochPace {
     }
 
     private long periodMillis() {
-        return TICKS_PER_EPOCH * beat.tickMillis();
+        return beat.collectorsTickMillis();
     }
 }

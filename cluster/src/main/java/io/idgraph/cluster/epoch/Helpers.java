@@ -1,16 +1,13 @@
 package io.idgraph.cluster.epoch;
 
+import io.idgraph.cluster.slice.Hedging;
 import io.idgraph.control.api.Directory;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
-import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
-import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,17 +22,23 @@ public final class Helpers {
     /** Few, so that they keep their connections and compiled code. */
     private static final int NODES_MAX = 12;
 
-    private static final long PATIENCE_MILLIS = 400;
-    private static final long SHUN_MILLIS = 3_000;
+    /** A draft that waits for a late slice asks another replica well before this. */
+    private static final long DRAFT_PATIENCE_MILLIS_MIN = 100;
 
-    private final Loop loop;
+    /** A late delivery is mostly a slice's doing, which nobody else can cure. */
+    private static final long DELIVERY_PATIENCE_MILLIS = 400;
+
+    private static final long CALL_MILLIS = 2_000;
+
     private final Calls calls;
     private final Directory directory;
     private final int busyEpochBytes;
-    private final Set<String> shunned = new HashSet<>();
+    private final Hedging drafts;
+    private final Hedging deliveries;
 
     public Helpers(Loop loop, Calls calls, Directory directory, int busyEpochBytes) {
-        this.loop = loop;
+        drafts = new Hedging(loop, DRAFT_PATIENCE_MILLIS_MIN);
+        deliveries = new Hedging(loop, DELIVERY_PATIENCE_MILLIS);
         this.calls = calls;
         this.directory = directory;
         this.busyEpochBytes = busyEpochBytes;
@@ -55,27 +58,24 @@ public final class Helpers {
         return slices.stream()
                 .sorted((a, b) -> Integer.compareUnsigned(a - home, b - home))
                 .flatMap(shard -> directory.nodesOf(shard).stream())
-                .filter(node -> !busy.contains(node) && !shunned.contains(node) && !node.equals(calls.localNode()))
+                .filter(node -> !busy.contains(node) && !node.equals(calls.localNode()))
+                .filter(node -> !drafts.shuns(node) && !deliveries.shuns(node))
                 .distinct()
                 .limit(NODES_MAX)
                 .toList();
     }
 
-    /** The work may be done twice, here and there. */
+    /** Each of the nodes stands in for the one before it. The work may be done more than once. */
     <T> CompletableFuture<T> delegate(
-            String node,
+            List<String> nodes,
             Method method,
             ByteWriter request,
             Function<ByteReader, T> readReply,
             Supplier<CompletableFuture<T>> unaided) {
-        return calls.call(node, method, request, PATIENCE_MILLIS)
-                .thenApply(readReply)
-                .exceptionallyCompose(thrown -> {
-                    ServiceException.of(thrown); // Reports a reply that could not be read.
-                    if (shunned.add(node)) {
-                        loop.schedule(SHUN_MILLIS, () -> shunned.remove(node));
-                    }
-                    return Futures.attempt(unaided);
-                });
+        return (method == Method.DRAFT_EPOCH ? drafts : deliveries)
+                .ask(
+                        nodes,
+                        node -> calls.call(node, method, request, CALL_MILLIS).thenApply(readReply),
+                        unaided);
     }
 }

@@ -35,9 +35,17 @@ public final class SliceQuestions {
     private final Shards shards;
     private final GroupCalls groups;
     private final ReadMeter meter;
+    private final DraftSources sources;
     private final int localQuestionBytes;
 
-    public SliceQuestions(Shards shards, Calls calls, GroupCalls groups, ReadMeter meter, int localQuestionBytes) {
+    public SliceQuestions(
+            Shards shards,
+            Calls calls,
+            GroupCalls groups,
+            DraftSources sources,
+            ReadMeter meter,
+            int localQuestionBytes) {
+        this.sources = sources;
         this.meter = meter;
         this.shards = shards;
         this.groups = groups;
@@ -84,10 +92,7 @@ public final class SliceQuestions {
         };
     }
 
-    /**
-     * Asks leaders, since they are the first to apply the epoch before, unless the question costs less to answer here
-     * than to send.
-     */
+    /** Asks other loops, unless the question costs less to answer here than to send. */
     public Asker forPlanner(int tenant, View view, long deadline) {
         return forPlanner(tenant, view, deadline, localQuestionBytes);
     }
@@ -109,7 +114,7 @@ public final class SliceQuestions {
                 return CompletableFuture.completedFuture(plan(here.slice(), question));
             }
             var request = address.request().varint(view.epochOf(shard)).blob(question);
-            return groups.toLeader(shard, Method.PLAN_EPOCH, request, deadline).thenApply(Answer::read);
+            return sources.ask(shard, request, deadline).thenApply(Answer::read);
         };
     }
 

@@ -1,0 +1,58 @@
+package io.idgraph.cluster.slice;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/**
+ * Chooses the replica that answers a planner's question. Any will do, since each waits for the epoch named. Another loop of
+ * this machine costs no packet. Next comes the leader, which is the first to have that epoch.
+ */
+public final class DraftSources {
+    /** A follower may hear of a commit a beat late. */
+    private static final long PATIENCE_MILLIS_MIN = 25;
+
+    private final Loop loop;
+    private final Calls calls;
+    private final GroupCalls groups;
+    private final IntFunction<List<String>> nodesOfShard;
+    private final Hedging hedging;
+
+    public DraftSources(Loop loop, Calls calls, GroupCalls groups, IntFunction<List<String>> nodesOfShard) {
+        this.loop = loop;
+        this.calls = calls;
+        this.groups = groups;
+        this.nodesOfShard = nodesOfShard;
+        hedging = new Hedging(loop, PATIENCE_MILLIS_MIN);
+    }
+
+    CompletableFuture<ByteReader> ask(int shard, ByteWriter request, long deadline) {
+        return hedging.ask(
+                inOrder(shard),
+                node -> calls.call(node, Method.PLAN_EPOCH, request, deadline - loop.millis()),
+                () -> groups.toLeader(shard, Method.PLAN_EPOCH, request, deadline));
+    }
+
+    /** Without this loop, which has turned the question down. */
+    private List<String> inOrder(int shard) {
+        String leader = groups.likelyLeader(shard);
+        List<String> nodes = new ArrayList<>();
+        int near = 0;
+        for (String node : nodesOfShard.apply(shard)) {
+            if (!LoopIds.shareNode(node, calls.localNode())) {
+                nodes.add(node.equals(leader) ? near : nodes.size(), node);
+            } else if (!node.equals(calls.localNode())) {
+                nodes.add(near++, node);
+            }
+        }
+        return nodes;
+    }
+}

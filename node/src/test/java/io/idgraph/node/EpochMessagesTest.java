@@ -1,0 +1,133 @@
+package io.idgraph.node;
+
+import static io.idgraph.node.TestCluster.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.ShardWrite;
+import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.platform.GroupCommit;
+import io.idgraph.platform.LoopIds;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.rpc.Method;
+import io.idgraph.simulated.Message;
+import io.idgraph.simulated.NetworkConditions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How often spread tenants have epochs under collectors' writes, and whom their drafts ask. Times are simulated. */
+class EpochMessagesTest {
+    private static final int MILLIS_PER_REQUEST = 4;
+    private static final int MILLIS_COUNTED = 4_800;
+    private static final int TICKS_COUNTED = MILLIS_COUNTED / 96;
+
+    private final List<Message> sent = new ArrayList<>();
+    private final List<Long> waits = new ArrayList<>();
+    private TestCluster cluster;
+    private int nodes;
+    private int requests;
+
+    @Test
+    void aSliceIsAskedOnTheSameMachineIfItIsThere() {
+        start(3, 2);
+
+        collect(put("spread", 8, 4));
+
+        assertThat(sent.stream().filter(EpochMessagesTest::isQuestion))
+                .isNotEmpty()
+                .allMatch(question -> LoopIds.shareNode(question.from(), question.to()));
+    }
+
+    @Test
+    void aTenantHasOneEpochForEachTickOfTheCollectors() {
+        start(3, 1);
+        List<TenantEntry> tenants = put("spread", 1, 2);
+
+        collect(tenants);
+
+        assertThat(count(message -> new SentCall(message).isRequestFor(Method.DELIVER_WRITE_SET)))
+                .isBetween(TICKS_COUNTED - 2L, TICKS_COUNTED + 2L);
+    }
+
+    @Test
+    void aReplicaThatLeavesQuestionsUnansweredDelaysNoWriteForLong() {
+        start(6, 1);
+        List<TenantEntry> tenants = put("spread", 1, 4);
+        collect(tenants);
+        String silent = sent.stream()
+                .filter(EpochMessagesTest::isQuestion)
+                .findFirst()
+                .orElseThrow()
+                .to();
+        Predicate<Message> isLost =
+                message -> isQuestion(message) && message.to().equals(silent);
+        cluster.world.network().setFilter(message -> sent.add(message) && !isLost.test(message));
+
+        collect(tenants);
+
+        assertThat(count(isLost)).isBetween(1L, 8L);
+        assertThat(waits).allMatch(wait -> wait < 200);
+    }
+
+    private void start(int nodeCount, int loops) {
+        var settings = new NodeSettings(
+                ReplicationSettings.defaults(),
+                ControlSettings.defaults(),
+                ShardSettings.defaults(),
+                new GroupCommit.Settings(10, 2));
+        nodes = nodeCount;
+        cluster = new TestCluster(settings, 4L << 30, nodeCount, _ -> loops);
+        cluster.world.runFor(20_000);
+        cluster.world.network().setConditions(new NetworkConditions(100, 1_500, 0, 0, 0, 0));
+        cluster.world.network().setFilter(sent::add);
+    }
+
+    private List<TenantEntry> put(String prefix, int count, int partitions) {
+        List<TenantEntry> tenants = IntStream.range(0, count)
+                .mapToObj(i -> cluster.put(prefix + i, partitions))
+                .toList();
+        cluster.world.runFor(20_000);
+        return tenants;
+    }
+
+    /** Only the messages and waits of its steady part are kept. */
+    private void collect(List<TenantEntry> tenants) {
+        sendFor(1_000, tenants);
+        sent.clear();
+        waits.clear();
+        sendFor(MILLIS_COUNTED, tenants);
+        assertThat(waits).hasSizeGreaterThan(MILLIS_COUNTED / MILLIS_PER_REQUEST * 9 / 10);
+    }
+
+    private void sendFor(int millis, List<TenantEntry> tenants) {
+        Map<Integer, List<TenantEntry>> byShard =
+                tenants.stream().collect(Collectors.groupingBy(ShardWrite::shardOf, TreeMap::new, Collectors.toList()));
+        for (int left = millis; left > 0; left -= MILLIS_PER_REQUEST, requests++) {
+            var batch = EventBatch.of(List.of(link(1, "login:person" + requests % 100, "cookie:browser" + requests)));
+            long began = cluster.world.millis();
+            byShard.forEach((shard, some) -> {
+                var write = new ShardWrite(shard, some.size(), some.size() * batch.byteSize());
+                some.forEach(tenant -> write.add(tenant, "", batch));
+                cluster.service("n" + requests % nodes).writeTogether(write, 2_000);
+                var _ = write.done().thenRun(() -> waits.add(cluster.world.millis() - began));
+            });
+            cluster.world.runFor(MILLIS_PER_REQUEST);
+        }
+    }
+
+    private long count(Predicate<Message> such) {
+        return sent.stream().filter(such).count();
+    }
+
+    private static boolean isQuestion(Message message) {
+        return new SentCall(message).isRequestFor(Method.PLAN_EPOCH);
+    }
+}
