@@ -38,12 +38,14 @@ class Waits:
         self.refusals: Counter[tuple[int, str]] = Counter()
         self.held: Counter[str] = Counter()
         self.last_ack: dict[str, float] = {}
+        self.ack_ticks: set[int] = set()
         for path in root.glob(f"*/{prefix}*.waits.xz"):
             digest = json.loads(lzma.decompress(path.read_bytes()))
             for key, buckets in digest["histograms"]:
                 self.histograms[tuple(key)].update(dict(buckets))
             self.refusals.update({(second, why): count for second, why, count in digest["refusals"]})
             self.held.update(digest["held_us"])
+            self.ack_ticks.update(digest["ack_ticks"])
             for subject, millis in digest["last_ack_ms"].items():
                 self.last_ack[subject] = max(self.last_ack.get(subject, 0), millis / 1e3)
 

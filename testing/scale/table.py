@@ -2,6 +2,7 @@
 """Prints where the time of one phase of a run went, as Markdown."""
 
 import argparse
+import itertools
 import math
 import statistics
 from collections import Counter
@@ -9,7 +10,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from results import Machine, Results, Waits, named
-from waits import PERIOD_SECONDS, millis_of
+from waits import LARGEST, PERIOD_SECONDS, TICK_MILLIS, millis_of
 
 KINDS = "ack", "lookup", "fresh_lookup", "echo"
 SHOWN = 6
@@ -103,6 +104,14 @@ class Phase:
         table(
             f"{refused.total():,} events were sent again", ["Tenant and reason", "Events"], refused.most_common(SHOWN)
         )
+
+    def show_pauses(self) -> None:
+        """After a fault, the first acknowledgment ends one of these."""
+        times = sorted(tick * TICK_MILLIS / 1e3 - self.zero for tick in self.waits.ack_ticks)
+        timed = [time for time in times if self.start <= time + self.zero < self.end]
+        pauses = sorted(itertools.pairwise(timed), key=lambda pair: pair[0] - pair[1])[:SHOWN]
+        rows = [(before, round(1e3 * (after - before))) for before, after in pauses]
+        table(f"The longest times without an acknowledgment for {LARGEST}", ["From second", "ms"], rows)
 
     def show_slowest(self, kind: str, slow_from: int) -> None:
         slow: Counter[str] = Counter()
@@ -199,7 +208,7 @@ class Phase:
     def show_timeline(self, step: int) -> None:
         rows = []
         for start in range(self.start, self.end, step):
-            end = start + step
+            end = min(start + step, self.end)
             acks, lookups = (self.waits.between(kind, start, end) for kind in ("ack", "lookup"))
             refused = self.waits.refused_between(start, end)
             before, after = self.results.placement_at(start), self.results.placement_at(end)
@@ -207,7 +216,7 @@ class Phase:
             rows.append(
                 (
                     start - self.zero,
-                    self.waits.between("saved", start, end).total() // step,
+                    self.waits.between("saved", start, end).total() // (end - start),
                     *(millis_at(of, share) for of in (acks, lookups) for share in (0.5, 0.99)),
                     self.waits.between("given_up", start, end).total(),
                     refused.total(),
@@ -231,6 +240,7 @@ def main() -> None:
     phase = Phase(arguments)
     phase.show_progress()
     phase.show_requests()
+    phase.show_pauses()
     phase.show_time()
     phase.show_room()
     phase.show_timeline(arguments.step)

@@ -16,6 +16,11 @@ COARSE = 5
 PERIOD_SECONDS = 20
 
 
+# The times of this tenant's acknowledgments are kept, in ticks. It is the largest, so each ack of its events names it.
+LARGEST = "bench-0"
+TICK_MILLIS = 20
+
+
 def millis_of(bucket: int) -> float:
     """The bucket's upper end."""
     return BUCKET_RATIO ** (bucket + 1) / 1e3
@@ -26,6 +31,7 @@ def digest(path: str) -> dict[str, object]:
     refusals: Counter[tuple[int, str]] = Counter()
     held: Counter[str] = Counter()
     last: dict[str, int] = {}
+    ticks: set[int] = set()
     with open(path) as lines:
         next(lines, None)
         for line in lines:
@@ -45,11 +51,14 @@ def digest(path: str) -> dict[str, object]:
                 histograms["saved", "second", (int(began) + int(micros) // 1000) // 1000][0] += int(done)
                 held[subject] += int(micros)
                 last[subject] = last[node] = int(began) + int(micros) // 1000
+                if subject == LARGEST:
+                    ticks.add(last[subject] // TICK_MILLIS)
     return {
         "histograms": [[key, list(buckets.items())] for key, buckets in histograms.items()],
         "refusals": [[*key, count] for key, count in refusals.items()],
         "held_us": held,
         "last_ack_ms": last,
+        "ack_ticks": sorted(ticks),
     }
 
 
