@@ -15,7 +15,13 @@ class PlantedReadBugsTest {
     @ParameterizedTest
     @MethodSource("io.idgraph.testkit.PlantedBugs#ofThisModule")
     void itsTestCatches(Path bug, @TempDir Path classes) throws Exception {
-        assertThat(PlantedBugs.failureOf(bug, classes, ReadBarrierTest.class, LookupTest.class, CallStormTest.class))
+        assertThat(PlantedBugs.failureOf(
+                        bug,
+                        classes,
+                        ReadBarrierTest.class,
+                        LookupTest.class,
+                        CallStormTest.class,
+                        HopelessWritesTest.class))
                 .isInstanceOf(AssertionError.class);
     }
 }

@@ -118,6 +118,24 @@ public final class Write {
                 new ServiceException(taken == 0 ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE, ""));
     }
 
+    /**
+     * Refuses it if its caller would be gone before the answer, and would then send it again. One that has hardly waited is always
+     * tried, so no estimate can stop a tenant. The caller must know that none of it has been proposed.
+     */
+    private boolean refuseIfHopeless(long millisNeeded, long now) {
+        return batch.hasLinks()
+                && !isTimeless
+                && request.firstEvent() == 0
+                && limit.millisLeft() < Math.min(millisNeeded, 2 * (now - arrivedAt))
+                && result.completeExceptionally(new ServiceException(
+                        Failure.OVERLOADED,
+                        "the tenant is sending more than can be saved within the request's timeout"));
+    }
+
+    boolean refuseIfUntakenAndHopeless(long millisNeeded, long now) {
+        return taken == 0 && refuseIfHopeless(millisNeeded, now);
+    }
+
     public boolean erases() {
         return erases;
     }
@@ -173,6 +191,11 @@ public final class Write {
                 write.giveUp();
             }
             return write.result.isCompletedExceptionally();
+        }
+
+        /** The same for a part that is about to be proposed, and would be answered after so long. */
+        public boolean giveUpIfLate(long millisNeeded, long now) {
+            return giveUpIfLate() || (request.firstEvent() == 0 && write.refuseIfHopeless(millisNeeded, now));
         }
 
         void putBack() {

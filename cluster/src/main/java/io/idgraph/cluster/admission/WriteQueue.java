@@ -144,6 +144,14 @@ public final class WriteQueue {
         failWhile(write -> write.arrivedAt() < time && !write.isTimeless());
     }
 
+    /** Refuses the oldest links, as far as their callers will not wait so much longer. */
+    public void refuseHopeless(long millisNeeded) {
+        Write oldest = links.head();
+        while (oldest != null && oldest.refuseIfUntakenAndHopeless(millisNeeded, loop.millis())) {
+            oldest = links.head();
+        }
+    }
+
     public void close() {
         failWhile(_ -> true);
     }
