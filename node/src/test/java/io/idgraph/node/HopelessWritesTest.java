@@ -46,8 +46,8 @@ class HopelessWritesTest {
     void slowEpochsOfThePastRefuseNothingThatHasNotWaited() {
         slowDisks();
         offer(2_000, 1, TIMEOUT_MILLIS);
-        cluster.nodeMachines().forEach(machine -> machine.drive().setSyncMicros(100, 200));
         cluster.world.runFor(3_000);
+        cluster.nodeMachines().forEach(machine -> machine.drive().setSyncMicros(100, 200));
 
         assertThat(offer(1, 100, 60)).allMatch(HopelessWritesTest::isSaved);
     }
