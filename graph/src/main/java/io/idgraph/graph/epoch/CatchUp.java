@@ -65,20 +65,22 @@ final class CatchUp {
     private ByteReader repeatsStillSettled() {
         SettledRepeats repeats = new SettledRepeats(draft.plan().repeats);
         ByteWriter kept = new ByteWriter(draft.plan().repeats.remaining());
+        KeyFilter mayBeReshaped = WriteSetIndex.filterOfReshaped(since);
         int first = 0;
         for (EventBatch batch : draft.plan().batches()) {
             EventCursor link = batch.cursor();
             int end = first + batch.count();
             for (int i = settled.nextSetBit(first); i >= 0 && i < end; i = settled.nextSetBit(i + 1)) {
                 long handle = repeats.next();
-                if (!WriteSetIndex.anyReshapes(since, keys.profile(handle))) {
+                long key = keys.profile(handle);
+                if (!mayBeReshaped.mayContain(key) || !WriteSetIndex.anyReshapes(since, key)) {
                     repeats.copyTo(kept);
                     continue;
                 }
                 link.advanceTo(i - first);
                 settled.clear(i);
                 unsettle(keys, link, handle, footprint, news);
-                noteRead(keys.profile(handle));
+                noteRead(key);
             }
             first = end;
         }

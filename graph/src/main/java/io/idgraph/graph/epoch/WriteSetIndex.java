@@ -6,6 +6,7 @@ import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +31,10 @@ public final class WriteSetIndex {
 
     private final KeyFilter recorded;
 
-    /** For each part, the bytes from its first raising of marks to the end of its last, as a place and a length. */
+    /** The keys of the records that are more than marks. */
+    private final LongArrayList reshapedKeys;
+
+    /** Keys of profiles, each with the place of a raising of its marks. */
     private final Entries marks = new Entries();
 
     private int lastPartRead = -1;
@@ -43,6 +47,7 @@ public final class WriteSetIndex {
         }
         int profiles = (int) (EpochPlan.bytesIn(writeSets) / BYTES_PER_PROFILE);
         records = new Long2LongOpenHashMap(profiles);
+        reshapedKeys = new LongArrayList(profiles);
         recorded = new KeyFilter(profiles);
         records.defaultReturnValue(NOWHERE);
         for (int i = 0; i < parts.size(); i++) {
@@ -51,25 +56,20 @@ public final class WriteSetIndex {
     }
 
     private void add(ByteReader writeSet, long firstPlace) {
-        int marksStart = Integer.MAX_VALUE;
-        int marksEnd = 0;
         for (var mutation = new MutationCursor(writeSet); mutation.next(); ) {
             long key = mutation.key();
             long place = firstPlace | mutation.start();
             switch (mutation.meaning()) {
                 case POINTS_AT_HANDLE -> additions.add(key, mutation.handle());
                 case SETS_ENTRY -> entries.add(key, place);
-                case RAISES_MARKS -> {
-                    marksStart = Math.min(marksStart, mutation.start());
-                    marksEnd = mutation.end();
+                case RAISES_MARKS -> marks.add(key, place);
+                case RESHAPES_PROFILE -> {
+                    reshapedKeys.add(key);
+                    addRecord(key, place | RESHAPED);
                 }
-                case RESHAPES_PROFILE -> addRecord(key, place | RESHAPED);
                 case REPLACES_MARKS -> addRecord(key, place);
                 case NOTHING -> {}
             }
-        }
-        if (marksEnd > 0) {
-            marks.add(firstPlace | marksStart, marksEnd - marksStart);
         }
     }
 
@@ -81,6 +81,18 @@ public final class WriteSetIndex {
     /** The place of the mutation that replaces or deletes the profile's whole record, or {@link #NOWHERE}. */
     long recordOf(long profileKey) {
         return recorded.mayContain(profileKey) ? records.get(profileKey) : NOWHERE;
+    }
+
+    /** For asking {@link #anyReshapes} about few of many keys, at a cost that does not grow with the epochs. */
+    static KeyFilter filterOfReshaped(List<WriteSetIndex> epochs) {
+        var filter = new KeyFilter(
+                epochs.stream().mapToInt(epoch -> epoch.reshapedKeys.size()).sum());
+        for (WriteSetIndex epoch : epochs) {
+            for (int i = 0; i < epoch.reshapedKeys.size(); i++) {
+                filter.add(epoch.reshapedKeys.getLong(i));
+            }
+        }
+        return filter;
     }
 
     /** Whether anything but the profile's marks may have changed. */
@@ -104,13 +116,8 @@ public final class WriteSetIndex {
     /** Copies the mutations that raise the marks of these profiles. */
     void copyMarks(KeyFilter filter, LongSet profileKeys, ByteWriter out) {
         for (int i = 0; i < marks.size(); i++) {
-            var part = new ByteReader(arrayOf(marks.key(i)), (int) marks.key(i), (int) marks.value(i));
-            for (var mutation = new MutationCursor(part); mutation.next(); ) {
-                if (filter.mayContain(mutation.key())
-                        && mutation.meaning() == MutationCursor.Meaning.RAISES_MARKS
-                        && profileKeys.contains(mutation.key())) {
-                    mutation.copyTo(out);
-                }
+            if (filter.mayContain(marks.key(i)) && profileKeys.contains(marks.key(i))) {
+                copy(marks.value(i), out);
             }
         }
     }

@@ -194,6 +194,12 @@ public final class PagedTable implements Records {
     private void splitSome() {
         Entries whole = new Entries();
         long end = splitTo;
+        // A listing reads a whole segment of the slot table, so it is only for crossing a gap.
+        for (int i = 0; i < PAGES_PER_SPLIT && end < Keys.END; i++, end = pageEnd(end)) {
+            if (pages.contains(pageKey(end))) {
+                whole.add(pageKey(end), 0);
+            }
+        }
         while (whole.size() == 0 && end < Keys.END) {
             end = collectPages(pages::collect, end, Keys.END, PAGES_PER_SPLIT, whole);
         }

@@ -19,31 +19,34 @@ import io.idgraph.testkit.traffic.Visitor;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
- * Times the stages of spread tenants' epochs on one thread, with one replica of everything and no network. The argument is
- * the number of requests in an epoch. journal/spread-cost.md says how to run it.
+ * Times the stages of spread tenants' epochs on one thread, with one replica of everything and no network. The arguments
+ * are the numbers of requests in an epoch, of tenants, of each one's slices, and of the epochs that a draft misses. A tenant
+ * that misses any is rushed, and so not screened. journal/spread-cost.md says how to run it.
  */
 final class EpochBenchmark {
-    private static final int TENANTS = 24;
     private static final int PEOPLE = 600_000;
-    private static final int DRIVERS = 2;
+    private static final int DRIVERS = 6;
     private static final int EVENTS_PER_REQUEST = 500;
     private static final int EVENTS_PER_ROUND = 1_500_000;
     private static final int ROUNDS = 6;
     private static final int PART_BYTES = 512 << 10;
     private static final int WORK_PER_TURN = 300;
-    private static final Placement PLACEMENT = Placement.even(List.of(1, 2));
 
     private enum Stage {
         PLAN(1),
         ANSWER(1),
+        CATCH_UP(3),
         RUN(3),
         APPLY(3);
 
@@ -60,6 +63,8 @@ final class EpochBenchmark {
     private final Map<String, Tenant> tenants = new TreeMap<>();
     private final List<FieldTraffic> drivers = new ArrayList<>();
     private final long[] nanos = new long[Stage.values().length];
+    private final Placement placement;
+    private final int missed;
     private long allocated;
     private long lastNanos;
     private long lastAllocated;
@@ -68,14 +73,22 @@ final class EpochBenchmark {
     private long unasked;
     private long serial;
 
-    public static void main(String[] arguments) {
-        new EpochBenchmark().run(arguments.length > 0 ? Integer.parseInt(arguments[0]) : 34);
+    private EpochBenchmark(int slices, int missed) {
+        placement = Placement.even(IntStream.rangeClosed(1, slices).boxed().toList());
+        this.missed = missed;
     }
 
-    private void run(int requestsPerEpoch) {
-        var population = new Population(1, "shop", TENANTS, PEOPLE);
+    public static void main(String[] arguments) {
+        int[] numbers = {34, 24, 2, 0};
+        Arrays.setAll(numbers, i -> i < arguments.length ? Integer.parseInt(arguments[i]) : numbers[i]);
+        new EpochBenchmark(numbers[2], numbers[3]).run(numbers[0], numbers[1]);
+    }
+
+    private void run(int requestsPerEpoch, int tenantCount) {
+        var population = new Population(1, "shop", tenantCount, PEOPLE);
         population.tenants().forEach(tenant -> tenants.put(tenant.name(), new Tenant(new Keys(tenant.key()))));
-        population.tenants().forEach(this::backfill);
+        population.tenants().forEach(shop -> backfill(shop, requestsPerEpoch * EVENTS_PER_REQUEST / tenantCount));
+        report();
         for (int driver = 0; driver < DRIVERS; driver++) {
             drivers.add(new FieldTraffic(population, FieldTraffic.Mix.PLAIN, 1, driver));
         }
@@ -96,13 +109,14 @@ final class EpochBenchmark {
         }
     }
 
-    private void backfill(io.idgraph.testkit.traffic.Tenant shop) {
+    private void backfill(io.idgraph.testkit.traffic.Tenant shop, int eventsPerEpoch) {
         Tenant tenant = tenants.get(shop.name());
         for (int person = 0; person < shop.people(); person++) {
             for (int browser = 0; browser < KnownVisitors.BROWSERS_EACH; browser++) {
                 tenant.add(Visitor.known(shop, person, browser), Visit.Step.LOGIN);
+                events++;
             }
-            if (tenant.arriving.count() >= EVENTS_PER_REQUEST) {
+            if (tenant.arriving.count() >= eventsPerEpoch) {
                 tenant.waiting.add(tenant.arriving.build());
                 tenant.draft();
                 tenant.run();
@@ -155,13 +169,16 @@ final class EpochBenchmark {
         private final Map<Integer, Slice> slices = new TreeMap<>();
         private ByteWriter entry = new ByteWriter();
         private Map<Integer, ByteReader> writeSets = Map.of();
+        private final Deque<Map<Integer, ByteReader>> undelivered = new ArrayDeque<>();
+        private final List<WriteSetIndex> since = new ArrayList<>();
+        private Footprint footprint;
 
         Tenant(Keys keys) {
             home = new Home(keys, memory);
             known = new KnownRepeats(keys, memory);
-            PLACEMENT.shards().forEach(shard -> slices.put(shard, new Slice(keys, memory)));
+            placement.shards().forEach(shard -> slices.put(shard, new Slice(keys, memory)));
             while (!home.lookupCoverage().isComplete()) {
-                var fill = EpochPlanner.fillLookupTable(PLACEMENT, home.lookupCoverage(), 64, PART_BYTES);
+                var fill = EpochPlanner.fillLookupTable(placement, home.lookupCoverage(), 64, PART_BYTES);
                 entry = new ByteWriter().add(ask(fill)::writeTo);
                 run();
             }
@@ -181,11 +198,14 @@ final class EpochBenchmark {
             startClock();
             writeSets.values().forEach(known::forgetReshaped);
             ScreenedEvents screened = known.screen(waiting);
-            EpochDraft asked = ask(new EpochPlanner(home.keys(), PLACEMENT, screened.toAsk()))
+            EpochDraft asked = ask(new EpochPlanner(home.keys(), placement, screened.toAsk()))
                     .orElseThrow();
-            known.learn(asked.plan(), List.of());
+            if (missed == 0) {
+                known.learn(asked.plan(), List.of());
+            }
             EpochDraft draft = screened.complete(asked).orElseThrow();
             unasked += screened.known();
+            footprint = draft.footprint();
             entry = new ByteWriter().add(draft.plan()::writeTo);
             charge(Stage.PLAN);
             settled += draft.plan().settledRepeats();
@@ -194,7 +214,9 @@ final class EpochBenchmark {
 
         void run() {
             startClock();
-            try (var run = new EpochRun(home, PLACEMENT, memory, EpochPlan.read(entry.reader()), PART_BYTES)) {
+            EpochPlan plan = new EpochDraft(EpochPlan.read(entry.reader()), footprint).finish(home.keys(), since);
+            charge(Stage.CATCH_UP);
+            try (var run = new EpochRun(home, placement, memory, plan, PART_BYTES)) {
                 while (!run.step(WORK_PER_TURN, (_, _, _) -> {})) {
                     // As a replica does, in turns.
                 }
@@ -205,9 +227,18 @@ final class EpochBenchmark {
 
         void apply() {
             startClock();
-            writeSets.forEach((shard, mutations) -> {
+            undelivered.add(writeSets);
+            if (missed > 0) {
+                since.add(new WriteSetIndex(List.copyOf(writeSets.values()), List.of()));
+                since.subList(0, Math.max(0, since.size() - missed)).clear();
+                charge(Stage.CATCH_UP);
+            }
+            if (undelivered.size() <= missed) {
+                return;
+            }
+            undelivered.remove().forEach((shard, mutations) -> {
                 Mutations.checkWriteSet(mutations.fork());
-                slices.get(shard).apply(mutations);
+                slices.get(shard).apply(mutations.fork());
                 var _ = slices.get(shard).takeOverwrittenLookups(true);
             });
             charge(Stage.APPLY);
