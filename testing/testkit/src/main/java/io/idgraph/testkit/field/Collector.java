@@ -197,7 +197,7 @@ final class Collector {
             accountOf(event).saved();
         }
         if (result.status().equals("applied")) {
-            event.visit().applied(result.position(), event.step());
+            event.visit().applied(result.position(), event.step(), event.ts());
         }
         Run.Positions positions = run.positionsOf(event.tenant());
         if (result.position() > positions.acknowledged) {

@@ -69,6 +69,10 @@ public record Request(String method, String target, byte[] body) {
         return get(path(tenant) + "/profiles/" + id + "?" + options(members, atLeast));
     }
 
+    public static Request links(String tenant, String identifier) {
+        return get(path(tenant) + "/links?identifier=" + encode(identifier));
+    }
+
     public static Request explain(String tenant, String from, String to) {
         return get(path(tenant) + "/explain?from=" + encode(from) + "&to=" + encode(to));
     }

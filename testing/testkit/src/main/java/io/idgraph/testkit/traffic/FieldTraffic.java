@@ -3,8 +3,11 @@ package io.idgraph.testkit.traffic;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +102,17 @@ public final class FieldTraffic {
         Visit visit = isRobots(eventDice) ? robot : nextVisit();
         Visit.Step next = visit.nextStep();
         Visit.Step step = mix == Mix.REAL && RealVisits.namesCookieAlone(eventDice) ? Visit.Step.ANONYMOUS : next;
-        return new Event(visit, step, ++ts);
+        visit.sent(step, ++ts);
+        return new Event(visit, step, ts);
+    }
+
+    /** The time of the last event. For when they have ended, like {@link #visitsUnderWay}. */
+    public long lastTs() {
+        return ts;
+    }
+
+    public Stream<Visit> visitsUnderWay() {
+        return IntStream.range(0, visits.length()).mapToObj(visits::get).filter(Objects::nonNull);
     }
 
     /** As JSON Lines. Only for the thread that draws events. */
@@ -138,7 +151,7 @@ public final class FieldTraffic {
             return current;
         }
         var earlier = new Visit(KnownVisitors.any(population, lookupDice), Visit.Kind.SIGNS_IN, 0);
-        earlier.applied(0, Visit.Step.LOGIN);
+        earlier.applied(0, Visit.Step.LOGIN, 0);
         return earlier;
     }
 

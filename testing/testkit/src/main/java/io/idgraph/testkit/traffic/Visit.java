@@ -40,6 +40,8 @@ public final class Visit {
     private boolean isNewcomers;
     private int eventsBeforeSignIn;
     private long eventsLeft;
+    private long lastSentTs;
+    private long lastSavedTs;
     private volatile long savedAt = NEVER;
     private volatile long linkedAt = NEVER;
     private volatile long unlinkedAt = NEVER;
@@ -91,6 +93,16 @@ public final class Visit {
         return unlinkedAt;
     }
 
+    /** The least that the mark of its cookie and login can be, or 0. For when the writes have ended. */
+    public long lastSavedTs() {
+        return lastSavedTs;
+    }
+
+    /** The most that it can be. */
+    public long lastSentTs() {
+        return lastSentTs;
+    }
+
     /** Requests overtake each other, so a guest may come first and a link after its unlink. Two people may draw one phone. */
     public boolean allows(String status) {
         return switch (status) {
@@ -102,7 +114,7 @@ public final class Visit {
     }
 
     /** Only one thread may call this. */
-    public void applied(long position, Step step) {
+    public void applied(long position, Step step, long ts) {
         if (step == Step.UNLINK) {
             unlinkedAt = position;
             return;
@@ -111,9 +123,16 @@ public final class Visit {
         if (position < savedAt) {
             savedAt = position;
         }
-        if (step != Step.ANONYMOUS && kind != Kind.HAS_GUEST && position < linkedAt) {
-            linkedAt = position;
+        if (step != Step.ANONYMOUS && kind != Kind.HAS_GUEST) {
+            lastSavedTs = Math.max(lastSavedTs, ts);
+            if (position < linkedAt) {
+                linkedAt = position;
+            }
         }
+    }
+
+    void sent(Step step, long ts) {
+        lastSentTs = step == Step.ANONYMOUS ? lastSentTs : ts;
     }
 
     boolean isOver() {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -145,6 +146,14 @@ class FieldBenchTest {
         Tally tally = run(Shape.MIXED, 0, 1);
         assertThat(violations.broken()).contains(Promise.SAVED);
         assertThat(new FieldFigures(tally).isCorrect()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, SAVED", "1, PREFIX"})
+    void marksThatAreAMillisecondOffAreNoticed(long millis, Promise broken) throws IOException {
+        cluster.marksOffBy = millis;
+        run(Shape.MIXED, 0, 1);
+        assertThat(violations.broken()).containsExactly(broken);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.idgraph.testkit.http.Answers;
 import io.idgraph.testkit.http.Json;
 import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Model;
+import io.idgraph.testkit.model.Pair;
 import io.idgraph.testkit.model.Profile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -44,6 +45,7 @@ final class ModelCluster implements AutoCloseable {
     final Map<String, Set<String>> tenantsByHost = new ConcurrentHashMap<>();
 
     volatile long readsBehindBy;
+    volatile long marksOffBy;
     volatile String replicas = "equal";
 
     private final HttpServer http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
@@ -51,6 +53,7 @@ final class ModelCluster implements AutoCloseable {
     private final Map<String, Model> models = new HashMap<>();
     private final Set<String> eventIds = new HashSet<>();
     private final Map<String, Long> eventCounts = new HashMap<>();
+    private final Map<Pair, Long> marks = new HashMap<>();
     private long position;
     private long readings;
 
@@ -99,6 +102,7 @@ final class ModelCluster implements AutoCloseable {
         return switch (path.substring(path.lastIndexOf('/'))) {
             case "/events" -> Map.of("results", body.lines().map(this::apply).toList());
             case "/resolve" -> resolve(path.split("/", -1)[3], query.split("[=&]", -1)[1]);
+            case "/links" -> Map.of("links", linksOf(query.split("[=&]", -1)[1]));
             case "/routes" -> routes;
             case "/usage" -> Map.of("tenants", usage());
             case "/metrics" -> "process_cpu_time_ns_total " + ++readings + ".0E9\n";
@@ -120,12 +124,20 @@ final class ModelCluster implements AutoCloseable {
         if (!loses.test(event)) {
             models.computeIfAbsent(json.get("tenant").asText(), _ -> new Model())
                     .apply(position, event);
+            event.pairs().forEach(pair -> marks.merge(pair, event.ts(), Math::max));
             eventCounts.merge(json.get("tenant").asText(), 1L, Long::sum);
         }
         if (losesFirstAnswers && eventIds.add(json.get("id").asText())) {
             return Map.of("status", "retry", "reason", "unavailable");
         }
         return Map.of("status", "applied", "position", position);
+    }
+
+    private List<?> linksOf(String cookie) {
+        return marks.entrySet().stream()
+                .filter(mark -> mark.getKey().weaker().equals(cookie))
+                .map(mark -> Map.of("pair", List.of(mark.getKey().stronger(), cookie), "ts", mark.getValue() + marksOffBy))
+                .toList();
     }
 
     private Map<String, Object> usage() {
