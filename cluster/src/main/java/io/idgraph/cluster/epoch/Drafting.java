@@ -16,6 +16,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Asks the slices about an epoch's events, here or through a helper. Empty if their answers would be too large. */
 public record Drafting(LeaderContext context) {
@@ -52,7 +53,10 @@ public record Drafting(LeaderContext context) {
         int first = Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()));
         return context.helpers()
                 .delegate(
-                        List.of(helpers.get(first), helpers.get((first + 1) % helpers.size())),
+                        Stream.of(first, (first + 1) % helpers.size())
+                                .distinct()
+                                .map(helpers::get)
+                                .toList(),
                         Method.DRAFT_EPOCH,
                         request.list(batches, EventBatch::writeTo),
                         reply -> readDraft(reply, batches),

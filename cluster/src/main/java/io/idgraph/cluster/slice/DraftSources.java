@@ -8,9 +8,11 @@ import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the replica that answers a planner's question. Any will do, since each waits for the epoch named. Another loop of
@@ -41,18 +43,25 @@ public final class DraftSources {
                 () -> groups.toLeader(shard, Method.PLAN_EPOCH, request, deadline));
     }
 
-    /** Without this loop, which has turned the question down. */
     private List<String> inOrder(int shard) {
         String leader = groups.likelyLeader(shard);
-        List<String> nodes = new ArrayList<>();
-        int near = 0;
-        for (String node : nodesOfShard.apply(shard)) {
-            if (!LoopIds.shareNode(node, calls.localNode())) {
-                nodes.add(node.equals(leader) ? near : nodes.size(), node);
-            } else if (!node.equals(calls.localNode())) {
-                nodes.add(near++, node);
-            }
-        }
+        List<String> nodes = new ArrayList<>(nodesOfShard.apply(shard));
+        nodes.sort(Comparator.comparing(node -> nearnessOf(node, leader)));
         return nodes;
+    }
+
+    private Nearness nearnessOf(String node, @Nullable String leader) {
+        if (LoopIds.shareNode(node, calls.localNode())) {
+            return node.equals(calls.localNode()) ? Nearness.THIS_LOOP : Nearness.THIS_MACHINE;
+        }
+        return node.equals(leader) ? Nearness.LEADER : Nearness.FOLLOWER;
+    }
+
+    /** This loop comes last, since it has turned the question down. */
+    private enum Nearness {
+        THIS_MACHINE,
+        LEADER,
+        FOLLOWER,
+        THIS_LOOP
     }
 }

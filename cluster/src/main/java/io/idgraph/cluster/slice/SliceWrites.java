@@ -65,7 +65,13 @@ public final class SliceWrites {
         int tenant = command.tenant().id();
         var result = shard.propose(command);
         order.noteProposed(new Address(shard.id(), tenant), Chunk.serialOf(command.body()), result);
-        return result.thenApply(_ -> new ByteWriter().bool(capacity.isLow(shard.id(), tenant)));
+        return result.thenApply(_ -> {
+            // The next draft counts on the write set, and asks a follower if this leader is late.
+            if (shard.leads()) {
+                shard.announceCommits();
+            }
+            return new ByteWriter().bool(capacity.isLow(shard.id(), tenant));
+        });
     }
 
     /** Disks have gone back unannounced. Without a census the tenant would wait for ever, and could not be recovered. */

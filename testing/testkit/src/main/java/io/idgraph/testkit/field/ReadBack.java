@@ -41,7 +41,8 @@ final class ReadBack {
             Response response = api.insist(Request.links(visitor.tenant().name(), visitor.cookie()));
             long mark = markIn(response, Set.of(visitor.cookie(), visitor.login()));
             // A longer run of the same round may have left a time that this one has not come to.
-            boolean isTooHigh = mark > visit.lastSentTs() && mark <= run.traffic().lastTs();
+            boolean isTooHigh =
+                    mark > visit.lastSentTs() && mark <= run.traffic().lastTs();
             if (mark < visit.lastSavedTs() || isTooHigh) {
                 run.violated(
                         isTooHigh ? Promise.PREFIX : Promise.SAVED,

@@ -136,7 +136,8 @@ final class ModelCluster implements AutoCloseable {
     private List<?> linksOf(String cookie) {
         return marks.entrySet().stream()
                 .filter(mark -> mark.getKey().weaker().equals(cookie))
-                .map(mark -> Map.of("pair", List.of(mark.getKey().stronger(), cookie), "ts", mark.getValue() + marksOffBy))
+                .map(mark ->
+                        Map.of("pair", List.of(mark.getKey().stronger(), cookie), "ts", mark.getValue() + marksOffBy))
                 .toList();
     }
 
