@@ -14,6 +14,7 @@ final class BaseLatency {
     private long leastInWindow = MILLIS_MAX;
     private long windowEndsAt = Long.MIN_VALUE;
     private boolean hasStandingQueue;
+    private boolean isKnown;
 
     /** While the caller is known to keep the cluster's queues filled, a sample can only lower the result. */
     void add(long tookMillis, boolean isQueueKnown, long now) {
@@ -24,10 +25,15 @@ final class BaseLatency {
             windowEndsAt = now + WINDOW_MILLIS;
         } else if (now >= windowEndsAt) {
             millis = hasStandingQueue ? millis : leastInWindow;
+            isKnown = true;
             leastInWindow = MILLIS_MAX;
             hasStandingQueue = false;
             windowEndsAt = now + WINDOW_MILLIS;
         }
+    }
+
+    boolean isKnown() {
+        return isKnown;
     }
 
     /** How long a write takes that waits so long in queues. */

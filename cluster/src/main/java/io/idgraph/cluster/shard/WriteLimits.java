@@ -20,9 +20,6 @@ public final class WriteLimits {
     /** A queue whose oldest write has waited longer takes no more. Its gateways have handed back the excess well before. */
     public static final long QUEUE_MILLIS = 1_500;
 
-    /** What a whole tenant may have proposed and not yet run. With less, the round trips of a commit would set its rate. */
-    public static final int PROPOSED_BYTES = QUEUE_BYTES / 2;
-
     /** So little waits out an election in place of being refused. */
     public static final int ALWAYS_QUEUED_BYTES = QUEUE_BYTES / 32;
 

@@ -66,6 +66,7 @@ final class MultiTenantWrites {
         private final WriteCall call;
         private final BitSet parts;
         private final Sequencer[] sequencerOfPart;
+        private final long proposedAt = context.loop().millis();
         private int bytes;
         private long weight;
 
@@ -106,7 +107,7 @@ final class MultiTenantWrites {
         void release(boolean succeeded) {
             sequencers.budget().charge(-bytes, -weight);
             for (int part = parts.nextSetBit(0); part >= 0; part = parts.nextSetBit(part + 1)) {
-                sequencerOfPart[part].batchEnded(call.byteSize(part), succeeded);
+                sequencerOfPart[part].batchEnded(call.byteSize(part), proposedAt, succeeded);
             }
         }
     }
