@@ -22,6 +22,16 @@ record LoopHealth(NodeHealth own, List<NodeLoop> loops) implements NodeHealth {
     }
 
     @Override
+    public boolean isStarved() {
+        for (NodeLoop loop : loops) {
+            if (loop.node().health().isStarved()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
     public boolean isCutOff() {
         return own.isCutOff();
     }

@@ -76,7 +76,8 @@ final class NodeHeap {
                 "-Xmn" + young + "m",
                 "-Xms" + (young + old) + "m",
                 "-Xmx" + most + "m",
-                "-XX:SurvivorRatio=16",
+                // A flood has about 50 MB in flight, and what does not fit is promoted.
+                "-XX:SurvivorRatio=8",
                 "-XX:TargetSurvivorRatio=90",
                 // What outlives one collection is mostly cached log, which outlives the next four too.
                 "-XX:MaxTenuringThreshold=1",

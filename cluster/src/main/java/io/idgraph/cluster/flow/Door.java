@@ -1,9 +1,10 @@
 package io.idgraph.cluster.flow;
 
+import io.idgraph.cluster.flow.Line.Waiter;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +38,15 @@ public final class Door {
     /** With fewer, the parser, the disks and the rules would each wait for the others. */
     private static final int REQUESTS_MIN = 3;
 
-    /** A line whose first request is refused after so long is refused whole, or it would still be full when its flood ends. */
-    private static final long FLOODED_MILLIS = 3_000;
+    /** How long a refusal keeps the credit while its line, or the whole door, saves nothing. */
+    private static final long FUTILE_MILLIS = 200;
+
+    private static final long NOTHING_SAVED_MILLIS = 1_000;
+
+    /** On a node that is starved of CPU, where waiting is worse than going to another. */
+    private static final long STARVED_PATIENCE_MILLIS = 50;
+
+    private static final long STARVED_BYTES = 1 << 20;
 
     private final Bounds bounds;
     private final LongSupplier clock;
@@ -62,7 +71,9 @@ public final class Door {
     private long waitingBytes;
     private int requests;
     private long lastAdmittedAt;
+    private long lastSavedAt = Long.MIN_VALUE;
     private boolean isWatched;
+    private volatile boolean isStarved;
 
     /** The least and the most credit, in bytes. */
     public record Bounds(long least, long most) {
@@ -83,19 +94,7 @@ public final class Door {
      */
     public record Sender(String account, @Nullable String tenant) {}
 
-    private record Waiter(long bytes, long since, long until, CompletableFuture<Ticket> ticket) {}
-
     private record Withheld(Ticket ticket, long bytes, boolean wasSaved, long until) {}
-
-    private static final class Line {
-        final Sender sender;
-        final Deque<Waiter> waiters = new ArrayDeque<>(0);
-        long heldBytes;
-
-        Line(Sender sender) {
-            this.sender = sender;
-        }
-    }
 
     /** {@code afterPause} runs a task {@link #CHECK_MILLIS} later */
     public Door(Bounds bounds, LongSupplier millis, Executor afterPause) {
@@ -114,6 +113,13 @@ public final class Door {
 
     public synchronized long waitingBytes() {
         return waitingBytes;
+    }
+
+    /** A node that lacks CPU which its peers have takes only what it can do at once. */
+    public void setStarved(boolean starved) {
+        if (isStarved != starved) {
+            isStarved = starved;
+        }
     }
 
     /** Null if the request would have to wait. */
@@ -153,7 +159,7 @@ public final class Door {
         waitingBytes += bytes;
         ring.add(line);
         watch();
-        return waiter.ticket;
+        return waiter.ticket();
     }
 
     private Line lineOf(Sender sender) {
@@ -161,6 +167,9 @@ public final class Door {
     }
 
     private long creditAt(long now) {
+        if (isStarved) {
+            return Math.min(STARVED_BYTES, bounds.least());
+        }
         return Math.clamp(saved.bytesIn(latency.plus(QUEUE_MILLIS), now), bounds.least(), bounds.most());
     }
 
@@ -168,7 +177,7 @@ public final class Door {
     private boolean mayEnter(Line line, long now) {
         long credit = creditAt(now);
         boolean mayOverdraw = line.heldBytes * lines.size() < credit && heldBytes < 3 * bounds.most();
-        return (hasRoom(now) || mayOverdraw) && !isOverShare(line.sender.tenant(), credit);
+        return (hasRoom(now) || mayOverdraw) && line.hasRoom(now) && !isOverShare(line.sender.tenant(), credit);
     }
 
     /** If slow shards hold all the credit, only a further request can overtake theirs and show that others are quick. */
@@ -195,6 +204,12 @@ public final class Door {
 
     private long lateMillis() {
         return saved.meanMillis() + ShardCredit.SHARED_PATIENCE_MILLIS;
+    }
+
+    /** Parsing and refusing an event takes about a quarter of the CPU of saving it. */
+    private long refusalMillis(Line line, long now) {
+        boolean isFutile = line.isFutile(now) || lastSavedAt < now - NOTHING_SAVED_MILLIS;
+        return Math.max(saved.meanMillis() / 4, isFutile ? FUTILE_MILLIS : 0);
     }
 
     private Ticket admit(Line line, long bytes, long now) {
@@ -231,9 +246,9 @@ public final class Door {
             return false;
         }
         Waiter first = line.waiters.remove();
-        waitingBytes -= first.bytes;
-        Ticket ticket = admit(line, first.bytes, now);
-        news.add(() -> first.ticket.complete(ticket));
+        waitingBytes -= first.bytes();
+        Ticket ticket = admit(line, first.bytes(), now);
+        news.add(() -> first.ticket().complete(ticket));
         forgetIfIdle(line);
         return true;
     }
@@ -263,17 +278,13 @@ public final class Door {
     }
 
     private void refuseLate(Line line, long now, List<Runnable> news) {
-        Waiter first = line.waiters.peek();
-        boolean isFlooded = first != null && first.until < now && now - first.since > FLOODED_MILLIS;
-        line.waiters.removeIf(waiter -> {
-            boolean isLate = isFlooded || waiter.until < now;
-            if (isLate) {
-                waitingBytes -= waiter.bytes;
-                news.add(() -> waiter.ticket.completeExceptionally(new ServiceException(
-                        Failure.OVERLOADED, "more is being sent than this node can take just now; nothing was saved")));
-            }
-            return isLate;
-        });
+        for (Waiter waiter : line.takeLate(now, isStarved ? STARVED_PATIENCE_MILLIS : Long.MAX_VALUE)) {
+            waitingBytes -= waiter.bytes();
+            news.add(() -> waiter.ticket()
+                    .completeExceptionally(new ServiceException(
+                            Failure.OVERLOADED,
+                            "more is being sent than this node can take just now; nothing was saved")));
+        }
         forgetIfIdle(line);
     }
 
@@ -284,9 +295,40 @@ public final class Door {
                 lines.remove(line.sender.account());
             }
         }
-        if (lines.isEmpty()
-                && (heldBytes != 0 || inStepBytes != 0 || unsortedBytes != 0 || waitingBytes != 0 || requests != 0)) {
-            throw new IllegalStateException("the door counts bytes that no account has");
+        if (lines.isEmpty()) {
+            checkAccounts();
+        }
+    }
+
+    /** Adds every sum up anew. That costs nothing while nobody is here, and tests do it all the time. */
+    synchronized void checkAccounts() {
+        long held = 0;
+        long waiting = 0;
+        for (Line line : lines.values()) {
+            held += line.heldBytes;
+            waiting += line.waiters.stream().mapToLong(Waiter::bytes).sum();
+            check(line.waiters.isEmpty() != ring.contains(line), "only lines that wait take turns, and all do");
+        }
+        check(heldBytes == held && waitingBytes == waiting, "the door counts what its accounts do");
+        check((held == 0) == (requests == 0), "requests hold the credit");
+        check(inStepBytes == sumOf(inStep, ticket -> ticket.bytes), "what is in step is that of its requests");
+        check(sumOf(withheld, Withheld::bytes) <= held, "what is withheld is held");
+        check(
+                unsortedBytes >= 0 && unsortedBytes + sumOf(bytesByTenant.values(), Long::longValue) <= held,
+                "no byte counts for two tenants");
+    }
+
+    private static <T> long sumOf(Collection<T> items, ToLongFunction<T> bytes) {
+        long sum = 0;
+        for (T item : items) {
+            sum += bytes.applyAsLong(item);
+        }
+        return sum;
+    }
+
+    private static void check(boolean holds, String invariant) {
+        if (!holds) {
+            throw new IllegalStateException("the door's accounts are wrong. It should hold that " + invariant);
         }
     }
 
@@ -331,6 +373,28 @@ public final class Door {
             }
         }
 
+        /**
+         * The tenant whose part of this request would be handed back, if it is known to send most of such requests. That
+         * part need not be parsed, and is then reported to {@link #skipped}.
+         */
+        public @Nullable String tenantOverShare() {
+            synchronized (Door.this) {
+                String busiest = isSorted ? null : inSharedRequests.candidate();
+                return isOverShare(busiest, creditAt(clock.getAsLong())) ? busiest : null;
+            }
+        }
+
+        /** Counts the part towards what its tenant sends. Its events have yet to be {@link #dropped}. */
+        public void skipped(String name, int events) {
+            synchronized (Door.this) {
+                countInSharedRequests(name, bytesOf(events));
+            }
+        }
+
+        private void countInSharedRequests(String name, long partBytes) {
+            inSharedRequests.count(name, partBytes, unendedBytes - partBytes, creditAt(clock.getAsLong()));
+        }
+
         /** Says how many events go to the cluster, each of which must then be reported to {@link #ended}. */
         public void sending(int events) {
             synchronized (Door.this) {
@@ -350,11 +414,10 @@ public final class Door {
                     return true;
                 }
                 long partBytes = bytesOf(events);
-                long credit = creditAt(clock.getAsLong());
-                inSharedRequests.count(name, partBytes, unendedBytes - partBytes, credit);
+                countInSharedRequests(name, partBytes);
                 // The part itself is nobody's neighbour.
                 unsortedBytes += partBytes;
-                boolean isAdmitted = !isOverShare(name, credit);
+                boolean isAdmitted = !isOverShare(name, creditAt(clock.getAsLong()));
                 unsortedBytes -= partBytes;
                 if (isAdmitted) {
                     tenant = name;
@@ -379,11 +442,14 @@ public final class Door {
                 unendedBytes -= endedBytes;
                 unendedEvents -= Math.min(events, unendedEvents);
                 if (isSaved) {
+                    line.noteSaved();
+                    lastSavedAt = now;
                     saved.add(endedBytes, now - admittedAt, now);
                     latency.add(now - admittedAt, !ring.isEmpty() && creditAt(now) > bounds.least(), now);
+                } else if (failure == Failure.OVERLOADED) {
+                    line.noteRefused(now);
                 }
-                // Parsing and refusing an event takes about a quarter of the CPU of saving it.
-                long millis = failure == Failure.OVERLOADED ? saved.meanMillis() / 4 : withheldMillis;
+                long millis = failure == Failure.OVERLOADED ? refusalMillis(line, now) : withheldMillis;
                 if (millis > 0) {
                     withheld.add(new Withheld(this, endedBytes, isSaved, now + Math.min(millis, Debt.FREE_MILLIS)));
                     watch();
@@ -441,9 +507,7 @@ public final class Door {
 
         private void hold(long more) {
             bytes += more;
-            if (bytes < unendedBytes) {
-                throw new IllegalStateException("credit has returned before its events ended");
-            }
+            check(bytes >= unendedBytes, "credit returns after its events end");
             line.heldBytes += more;
             heldBytes += more;
             inStepBytes += isInStep ? more : 0;

@@ -15,6 +15,11 @@ final class Majority {
         lead = Math.clamp(lead + (tenant.equals(candidate) ? ownBytes : -ownBytes) - otherBytes, 0, leadMax);
     }
 
+    @Nullable
+    String candidate() {
+        return candidate;
+    }
+
     boolean leadsBy(String tenant, long bytes) {
         return lead > bytes && tenant.equals(candidate);
     }

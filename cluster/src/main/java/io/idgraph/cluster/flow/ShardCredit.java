@@ -77,6 +77,9 @@ public final class ShardCredit {
             } else if (own == 0) {
                 bytesByTenant.remove(tenant);
             }
+            if ((bytes == 0) != bytesByTenant.isEmpty()) {
+                throw new IllegalStateException("a shard's account is not the sum of its tenants'");
+            }
         }
     }
 
@@ -183,6 +186,9 @@ public final class ShardCredit {
         }
 
         public void end(int tenant, long bytes, boolean isSaved) {
+            if (openParts == 0) {
+                throw new IllegalStateException("more parts of a call have ended than were added");
+            }
             long withheldMillis = isSaved ? account.withheldMillisOf(tenant) : 0;
             if (withheldMillis > 0) {
                 account.withheld.add(new Withheld(tenant, bytes, clock.getAsLong() + withheldMillis));

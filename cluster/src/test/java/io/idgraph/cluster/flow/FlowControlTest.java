@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One test for each property. {@code -Dseed=N} gives other arrival times. */
@@ -49,7 +50,7 @@ class FlowControlTest {
         assertThat(flood.handedBack()).isZero();
         assertThat(flood.longestInCluster).isLessThan(Math.max(700, 25_000 / rate));
 
-        model.offer(rate / 2, 8).run(8);
+        model.offer(rate / 2, 5).run(5);
         Counts after = model.offer(rate / 2, 2).run(2);
         assertThat(after.refused).isZero();
         assertThat(after.longestAtDoor(COLLECTOR)).isZero();
@@ -82,6 +83,16 @@ class FlowControlTest {
         Counts flood = model.offer(200, 20).run(20);
         assertThat(flood.longestInCluster).isLessThan(TIME_LIMIT_MILLIS);
         assertThat(flood.savedRequests()).isGreaterThanOrEqualTo(76);
+    }
+
+    @Test
+    void aStarvedNodeKeepsBusyAndMakesNobodyWaitWhoCouldGoElsewhere() {
+        model.requestsPerSecond = 10;
+        door.setStarved(true);
+        Counts starved = model.offer(30, 10).run(10);
+        assertThat(starved.savedRequests()).isGreaterThan(90);
+        assertThat(starved.longestAtDoor(COLLECTOR)).isLessThan(100);
+        assertThat(starved.longestInCluster).isLessThan(700);
     }
 
     @Test
@@ -122,17 +133,40 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {12, 35, 90})
-    void aBackedUpShardWhoseEventsAreSentAgainDelaysNoOthers(int rate) {
+    @CsvSource({"12,0", "35,0", "90,0", "12,3", "35,3", "90,3", "12,1000000", "35,1000000"})
+    void aBackedUpShardWhoseEventsAreSentAgainDelaysNoOthers(int rate, int takesOneIn) {
         model.requestsPerSecond = 1_000;
         Arrays.fill(model.delayMillis, 120);
         model.offer(rate, 3).run(3);
         model.delayMillis[0] = 3_000;
+        model.takesOneIn = takesOneIn;
         model.resends = 13;
         Counts trouble = model.offer(rate, 30).run(30);
         assertThat(trouble.refused).isZero();
         assertThat(trouble.longestAtDoor(COLLECTOR)).isLessThan(100);
         assertThat(trouble.savedRequests() * SHARDS).isGreaterThan((SHARDS - 1L) * rate * 29);
+    }
+
+    @Test
+    void littleIsParsedForAClusterThatRefusesAllAndItsRecoveryIsSoonFound() {
+        model.fullShards = SHARDS;
+        model.offer(200, 2).run(2);
+        assertThat(model.offer(200, 10).run(10).parsedRequests()).isBetween(10L, 60L);
+
+        model.fullShards = 0;
+        model.offer(200, 1).run(1);
+        assertThat(model.offer(200, 2).run(2).savedRequests()).isGreaterThanOrEqualTo(95);
+    }
+
+    @Test
+    void norDoesOneFullTenantCostItsNeighboursAnything() {
+        model.fullShards = 1;
+        model.offer(ownPathOf(0), 200, 12, () -> eventsWith(0, EVENTS))
+                .offer(35, 12)
+                .run(2);
+        Counts full = model.run(10);
+        assertThat(full.parsedRequests()).isLessThan(350 + 60);
+        assertThat(full.longestAtDoor(COLLECTOR)).isZero();
     }
 
     @Test

@@ -42,6 +42,9 @@ final class FlowModel {
     /** So many shards, from the first, refuse every part that they are sent. */
     int fullShards;
 
+    /** If not 0, the first shard refuses at once all parts but one in so many. */
+    int takesOneIn;
+
     /** How often a sender sends again what a shard has handed back. */
     int resends;
 
@@ -119,6 +122,7 @@ final class FlowModel {
                 due.forEach(Runnable::run);
             }
             work();
+            door.checkAccounts();
             counts.mostHeld = Math.max(counts.mostHeld, door.heldBytes());
         }
         return counts;
@@ -169,7 +173,7 @@ final class FlowModel {
                 counts.handedBack[tenant] += events[tenant];
                 ticket.dropped(events[tenant]);
             } else if (credit.admits(tenant % SHARDS, tenant, patience)) {
-                sendPart(ticket, tenant, events[tenant], atEnd);
+                again[tenant] = sendPart(ticket, tenant, events[tenant], atEnd) ? 0 : events[tenant];
             } else {
                 counts.handedBack[tenant] += events[tenant];
                 again[tenant] = events[tenant];
@@ -182,18 +186,19 @@ final class FlowModel {
         }
     }
 
-    private void sendPart(Door.Ticket ticket, int tenant, int events, Runnable atEnd) {
+    /** Returns false if the shard refuses it. */
+    private boolean sendPart(Door.Ticket ticket, int tenant, int events, Runnable atEnd) {
         int shard = tenant % SHARDS;
         long packed = (long) PACKED_PER_EVENT * events;
         ShardCredit.Loan loan = credit.lend(shard);
         loan.add(tenant, packed);
-        if (shard < fullShards) {
+        if (shard < fullShards || (shard == 0 && takesOneIn > 0 && random.nextInt(takesOneIn) > 0)) {
             after(2, () -> {
                 loan.end(tenant, packed, false);
                 atEnd.run();
                 ticket.ended(events, Failure.OVERLOADED, 0);
             });
-            return;
+            return false;
         }
         long sentAt = now;
         jobs.add(new Job(events, () -> {
@@ -208,5 +213,6 @@ final class FlowModel {
                 ticket.ended(events, isSaved ? null : Failure.UNAVAILABLE, isSaved ? loan.withheldMillis() : 0);
             });
         }));
+        return true;
     }
 }

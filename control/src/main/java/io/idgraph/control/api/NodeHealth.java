@@ -20,6 +20,11 @@ public interface NodeHealth {
         return false;
     }
 
+    /** Whether it lacks CPU that its peers have, so that a request would be served sooner by any of them. */
+    default boolean isStarved() {
+        return false;
+    }
+
     /** Whether it has heard from no other node for most of a second, so that waiting for one would be in vain. */
     boolean isCutOff();
 

@@ -72,7 +72,7 @@ public final class Api implements Application {
                 new MonotonicReads.Room(),
                 new QuotaGate(backend.metering()));
         meant = tenants.meant();
-        writes = new WriteAdmission(door, authenticator);
+        writes = new WriteAdmission(door, authenticator, health);
         audit = new AuditTrail(backend.audit(), backend.administration());
         var intake = new EventIntake(
                 backend.service(),

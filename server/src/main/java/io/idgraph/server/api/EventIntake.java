@@ -28,7 +28,9 @@ final class EventIntake {
     private final WriteAdmission admission;
     private final AuditTrail audit;
     private final IntSupplier level;
-    private final LongParses longParses = new LongParses();
+
+    /** These bodies hold the door's credit, which bounds their wait. */
+    private final LongParses longParses = new LongParses(Long.MAX_VALUE);
 
     EventIntake(
             IdentityService service,

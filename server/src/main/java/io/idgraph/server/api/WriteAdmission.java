@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.flow.Door;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.rpc.Futures;
+import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Takes a write through the {@link Door}. A large one waits before its body is read, so a flood lies in its senders'
  * sockets. Any other is read first, since it may name its key only there, or hold the retractions that end a flood.
  */
-record WriteAdmission(Door door, Authenticator authenticator) {
+record WriteAdmission(Door door, Authenticator authenticator, NodeHealth health) {
     private static final int SMALL_BODY_BYTES = 64 << 10;
 
     /** A request costs about as much as this many bytes of events do. */
@@ -48,6 +50,7 @@ record WriteAdmission(Door door, Authenticator authenticator) {
 
     /** Completes on the request's thread once its body may be read. */
     CompletableFuture<?> beforeBody(Call call) {
+        door.setStarved(health.isStarved());
         if (call.caller() == null || !isLarge(call.request())) {
             return completedFuture(true);
         }
@@ -90,8 +93,15 @@ record WriteAdmission(Door door, Authenticator authenticator) {
         return Futures.attempt(() -> write.apply(ticket)).whenComplete((_, _) -> ticket.answered());
     }
 
-    private static CompletableFuture<Door.Ticket> onOwnThread(Call call, CompletableFuture<Door.Ticket> turn) {
-        return turn.isDone() ? turn : call.request().onOwnThread(turn);
+    private CompletableFuture<Door.Ticket> onOwnThread(Call call, CompletableFuture<Door.Ticket> turn) {
+        return turn.isDone() ? turn : call.request().onOwnThread(turn).exceptionallyCompose(this::refuse);
+    }
+
+    private CompletableFuture<Door.Ticket> refuse(Throwable cause) {
+        return CompletableFuture.failedFuture(
+                health.isStarved()
+                        ? HttpError.overloadedHere("this node is short of CPU, so try another; nothing was saved")
+                        : cause);
     }
 
     private static Door.Sender senderOf(Call call) {

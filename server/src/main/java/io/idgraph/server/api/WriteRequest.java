@@ -22,6 +22,8 @@ import io.idgraph.server.intake.RequestTooLargeException;
 import io.idgraph.server.intake.SortedParts;
 import io.idgraph.server.intake.Submission;
 import io.idgraph.server.intake.TenantTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +48,12 @@ final class WriteRequest {
     /** Lookups end this much before their call, which would else fail though its events are saved. */
     private static final long ANSWER_MILLIS = 100;
 
-    private static final long HANDED_BACK_MILLIS = 2_000;
+    /** Short, since a shard that is late may only be electing its leader. */
+    private static final long HANDED_BACK_MILLIS = 500;
+
+    // A flooding tenant's events that come again and again stand in line with its neighbours' new ones.
+    private static final long OVER_SHARE_MILLIS = 2_000;
+    private static final int OVER_SHARE_RETRY_SECONDS = 3;
 
     private final Tenants tenants;
     private final EventIntake intake;
@@ -67,6 +74,7 @@ final class WriteRequest {
 
     private boolean isAnswered;
     private boolean isAnyRefused;
+    private boolean isOverShare;
 
     WriteRequest(Tenants tenants, EventIntake intake, Call call, String source, Door.Ticket ticket) {
         this.tenants = tenants;
@@ -100,10 +108,10 @@ final class WriteRequest {
                 .thenCompose(events -> {
                     body.replaceWith(events.bytes());
                     ticket.sending(events.batch().count());
-                    return write.send(events).thenApply(outcomes -> {
-                        ticket.ended(events.batch().count(), null, 0);
-                        return intake.saved(call, tenant.entry(), events, outcomes, source, now);
-                    });
+                    return write.send(events)
+                            .whenComplete(
+                                    (_, thrown) -> ticket.ended(events.batch().count(), failureOf(thrown), 0))
+                            .thenApply(outcomes -> intake.saved(call, tenant.entry(), events, outcomes, source, now));
                 });
         ticket.closeAfter(saved);
         return saved.thenCompose(part -> {
@@ -111,6 +119,12 @@ final class WriteRequest {
             profiles.add(part, _ -> tenant.entry());
             return profiles.endWithin(call.timeoutMillis() - ANSWER_MILLIS).thenApply(_ -> part);
         });
+    }
+
+    private static @Nullable Failure failureOf(@Nullable Throwable thrown) {
+        return thrown == null
+                ? null
+                : Unsaved.after(thrown) == Unsaved.OVERLOADED ? Failure.OVERLOADED : Failure.UNAVAILABLE;
     }
 
     /**
@@ -123,7 +137,11 @@ final class WriteRequest {
         EventParser parser = parserOf(body.array(), body.length(), new Recipient("", Policy.DEFAULT.spelling()))
                 .notingLeads(Enrichment.isAsked(call));
         Supplier<MultiTenantSubmission> parse = () -> parser.mixedEvents(
-                new EventParser.Addressees(table.get(), call.knownTenant(), Api::isTenantName),
+                new EventParser.Addressees(
+                        table.get(),
+                        call.knownTenant(),
+                        Api::isTenantName,
+                        WriteAdmission.isLarge(call.request()) ? ticket.tenantOverShare() : null),
                 source.equals("segment"),
                 EventIntake.hasWriteKey(call));
         return intake.parse(call, body.length(), parse).thenCompose(mixed -> {
@@ -167,7 +185,7 @@ final class WriteRequest {
 
     private CompletableFuture<Response> save(MultiTenantSubmission mixed, SortedParts allowed, long timeoutMillis) {
         ticket.sending(mixed.pileOfEvent().size());
-        List<ShardWrite> screened = withinShare(allowed).writes();
+        List<ShardWrite> screened = withinShare(allowed, mixed.skipped()).writes();
         List<ShardWrite> writes = new ArrayList<>(screened.size());
         for (ShardWrite write : screened) {
             if (write.done().isDone()) {
@@ -191,46 +209,80 @@ final class WriteRequest {
                     isAnswered = true;
                     results.add(MultiTenantResults.of(mixed, intake, call, source, now));
                     late.forEach(tenant -> results.add(tenant.result()));
+                    if (mixed.skipped() != null) {
+                        results.add(resultOf(mixed.skipped(), mixed.parts()));
+                    }
                     writes.forEach(this::stopBehindUnsaved);
                     if (!all.isDone()) {
                         call.request().body().keepCountedUntil(all, unfinishedBytes(writes, late));
                     }
                     return true;
                 })
-                .thenCompose(_ -> enrich(mixed, late, timeoutMillis)
-                        .thenCompose(_ -> pauseIfAllHandedBack(mixed, timeoutMillis))
-                        .thenApply(_ -> {
-                            Response response = new EventResults(
-                                            results, mixed.pileOfEvent(), EventIntake.hasWriteKey(call))
-                                    .toResponse();
-                            return isAnyRefused ? response.withHeader("retry-after", "1") : response;
-                        }));
+                .thenCompose(_ -> enrich(mixed, late, timeoutMillis))
+                .thenCompose(_ -> answer(mixed, timeoutMillis));
+    }
+
+    /** Only parsing shows whose events these are, so a sender that sends them again at once could keep the parser busy. */
+    private CompletableFuture<Response> answer(MultiTenantSubmission mixed, long timeoutMillis) {
+        boolean isAllHandedBack = isAnyRefused
+                && WriteAdmission.isLarge(call.request())
+                && mixed.unparsed().isEmpty()
+                && mixed.parts().areAllOverloaded();
+        if (!isAllHandedBack) {
+            return completedFuture(responseTo(mixed.pileOfEvent(), 1));
+        }
+        long millis = Math.min(isOverShare ? OVER_SHARE_MILLIS : HANDED_BACK_MILLIS, timeoutMillis / 2)
+                - call.request().ageMillis();
+        CompletableFuture<?> pause = call.request().sleep(Math.max(0, millis));
+        int retrySeconds = isOverShare ? OVER_SHARE_RETRY_SECONDS : 1;
+        int events = mixed.pileOfEvent().size();
+        if (!mixed.parsed().remarks().isEmpty() || !mixed.parts().areAllToBeSent()) {
+            return pause.thenApply(_ -> responseTo(mixed.pileOfEvent(), retrySeconds));
+        }
+        // Hundreds of requests pause at once. Had they kept their events, those would fill the old generation.
+        results.clear();
+        results.add(new EventResults.Part(Submission.unjudged(events), null, _ -> Unsaved.OVERLOADED.place()));
+        return pause.thenApply(_ -> responseTo(IntArrayList.wrap(new int[events]), retrySeconds));
+    }
+
+    private Response responseTo(IntList pileOfEvent, int retrySeconds) {
+        Response response = new EventResults(results, pileOfEvent, EventIntake.hasWriteKey(call)).toResponse();
+        return isAnyRefused ? response.withHeader("retry-after", Integer.toString(retrySeconds)) : response;
     }
 
     /** A tenant that holds too much of the door's credit has the largest part of most requests. */
-    private SortedParts withinShare(SortedParts parts) {
+    private SortedParts withinShare(SortedParts parts, MultiTenantSubmission.@Nullable Skipped skipped) {
+        if (skipped != null) {
+            int unended = parts.unendedEvents(skipped.part());
+            ticket.skipped(parts.tenants()[skipped.part()].name(), unended + skipped.eventCount());
+            ticket.dropped(skipped.eventCount());
+            // Its quota or its size may have ended it already.
+            return unended > 0 ? handBack(parts, skipped.part()) : parts;
+        }
         int largest = parts.largest();
         ShardWrite write = largest < 0 ? null : parts.writeOfPart()[largest];
         if (write == null || write.isUrgent(parts.placeInWrite()[largest])) {
             return parts;
         }
         if (!ticket.admitsLargestPart(parts.tenants()[largest].name(), parts.unendedEvents(largest))) {
-            var refusal = new ServiceException(Failure.OVERLOADED, "the tenant is sending more than its share");
-            return parts.without(Map.of(largest, refusal));
+            return handBack(parts, largest);
         }
         var _ = write.done().thenRun(ticket::largestPartEnded);
         return parts;
     }
 
-    /** Only parsing shows whose events these are, so a sender that sends them again at once could keep the parser busy. */
-    private CompletableFuture<?> pauseIfAllHandedBack(MultiTenantSubmission mixed, long timeoutMillis) {
-        boolean isAllHandedBack = isAnyRefused
-                && WriteAdmission.isLarge(call.request())
-                && mixed.unparsed().isEmpty()
-                && mixed.parts().areAllOverloaded();
-        long millis =
-                Math.min(HANDED_BACK_MILLIS, timeoutMillis / 2) - call.request().ageMillis();
-        return isAllHandedBack && millis > 0 ? call.request().sleep(millis) : completedFuture(true);
+    private SortedParts handBack(SortedParts parts, int part) {
+        isOverShare = true;
+        var refusal = new ServiceException(Failure.OVERLOADED, "the tenant is sending more than its share");
+        return parts.without(Map.of(part, refusal));
+    }
+
+    /** They share the fate of the part that they would have been in. */
+    private static EventResults.Part resultOf(MultiTenantSubmission.Skipped skipped, SortedParts parts) {
+        ShardWrite write = parts.writeOfPart()[skipped.part()];
+        Unsaved why =
+                write == null ? Unsaved.TOO_LARGE : Unsaved.after(write.failure(parts.placeInWrite()[skipped.part()]));
+        return new EventResults.Part(Submission.unjudged(skipped.eventCount()), null, _ -> why.place());
     }
 
     private CompletableFuture<?> enrich(MultiTenantSubmission mixed, List<LateTenant> late, long timeoutMillis) {

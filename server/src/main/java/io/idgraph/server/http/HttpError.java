@@ -47,6 +47,13 @@ public final class HttpError extends RuntimeException {
         return new HttpError(429, "overloaded", message);
     }
 
+    /** For what another node could take at once. */
+    public static HttpError overloadedHere(String message) {
+        HttpError error = overloaded(message);
+        error.retrySeconds = 0;
+        return error;
+    }
+
     public static HttpError overQuota(String message, int retrySeconds) {
         HttpError error = new HttpError(429, OVER_QUOTA, message);
         error.retrySeconds = retrySeconds;

@@ -25,8 +25,13 @@ public final class EventParser {
      *
      * @param onlyTenant null if the request's key may write to all
      * @param isName whether a tenant could have that name
+     * @param overShare a tenant whose part is to be handed back if it has a link, so that the rest need not be read
      */
-    public record Addressees(TenantTable table, @Nullable String onlyTenant, Predicate<String> isName) {}
+    public record Addressees(
+            TenantTable table,
+            @Nullable String onlyTenant,
+            Predicate<String> isName,
+            @Nullable String overShare) {}
 
     /** For a new tenant with no name, so that an event which names one is refused. */
     public EventParser(byte[] body, int length, Normalisation spelling, long nowMillis) {

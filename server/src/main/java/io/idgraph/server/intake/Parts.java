@@ -58,6 +58,10 @@ final class Parts {
         return count++;
     }
 
+    boolean hasLinks(int part) {
+        return sum(part, LINKS) > 0;
+    }
+
     void addEvent(int part, int bytes, long weight, boolean isLink) {
         partOfPacked.add(part);
         bytesOfPacked.add(bytes);
@@ -121,7 +125,7 @@ final class Parts {
     /** Returns where the part's first event goes. */
     private int open(int part, ShardWrite write) {
         int row = sum(part, ROW);
-        boolean hasLinks = sum(part, LINKS) > 0;
+        boolean hasLinks = hasLinks(part);
         int start = write.add(
                 table.entry(row),
                 table.id(row),

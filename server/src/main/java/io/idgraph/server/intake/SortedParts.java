@@ -54,6 +54,10 @@ public record SortedParts(
         });
     }
 
+    public boolean areAllToBeSent() {
+        return Arrays.stream(writeOfPart).allMatch(Objects::nonNull);
+    }
+
     /** Leaves these parts out of their writes. Each is then in one of its own, which has failed already. */
     public SortedParts without(Map<Integer, ServiceException> refusals) {
         List<ShardWrite> all = new ArrayList<>(writes);

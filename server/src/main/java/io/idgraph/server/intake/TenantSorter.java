@@ -30,7 +30,11 @@ final class TenantSorter implements EventSorter, EventFormat {
 
     private static final int SHORT_EVENT_BYTES = 128;
 
+    /** Until the number of piles is known. */
+    private static final int SKIPPED_PILE = -1;
+
     private final TenantTable table;
+    private final byte @Nullable [] overShare;
     private final byte @Nullable [] onlyTenant;
     private final Predicate<String> isName;
     private final EventFormat format;
@@ -40,10 +44,13 @@ final class TenantSorter implements EventSorter, EventFormat {
     private final IntArrayList partOfParsed;
     private final IntArrayList pileOfEvent;
     private @Nullable Normaliser[] normalisers = {};
+    private int skippedPart = NO_PART;
+    private int skippedEvents;
 
     // Of the event last sorted.
     private int part;
     private @Nullable Kept keeper;
+    private boolean isSkipped;
 
     TenantSorter(
             EventParser.Addressees to,
@@ -53,6 +60,7 @@ final class TenantSorter implements EventSorter, EventFormat {
             @Nullable Origin origin) {
         table = to.table();
         onlyTenant = to.onlyTenant() == null ? null : to.onlyTenant().getBytes(US_ASCII);
+        overShare = to.overShare() == null ? null : to.overShare().getBytes(US_ASCII);
         isName = to.isName();
         this.format = format;
         this.events = events;
@@ -70,6 +78,7 @@ final class TenantSorter implements EventSorter, EventFormat {
         SubmissionBuilder.requireRoomAfter(pileOfEvent.size());
         part = NO_PART;
         keeper = null;
+        isSkipped = false;
         int start = json.position();
         if (json.peek() == '{') {
             readTenant(json);
@@ -111,6 +120,11 @@ final class TenantSorter implements EventSorter, EventFormat {
 
     @Override
     public void finish(JsonScanner json, SubmissionBuilder builder) {
+        if (isSkipped) {
+            skippedEvents++;
+            pileOfEvent.add(SKIPPED_PILE);
+            return;
+        }
         if (keeper != null) {
             keeper.add(json);
             pileOfEvent.add(keeper.pile);
@@ -127,12 +141,16 @@ final class TenantSorter implements EventSorter, EventFormat {
 
     MultiTenantSubmission build() {
         SortedParts sorted = parts.sort(events.packed());
+        if (skippedEvents > 0) {
+            pileOfEvent.replaceAll((int pile) -> pile == SKIPPED_PILE ? kept.size() + 1 : pile);
+        }
         return new MultiTenantSubmission(
                 events.build(),
                 partOfParsed,
                 sorted,
                 kept.values().stream().map(Kept::build).toList(),
-                pileOfEvent);
+                pileOfEvent,
+                skippedEvents > 0 ? new MultiTenantSubmission.Skipped(skippedPart, skippedEvents) : null);
     }
 
     private void readTenant(JsonScanner json) {
@@ -151,12 +169,18 @@ final class TenantSorter implements EventSorter, EventFormat {
     }
 
     private void choose(JsonScanner name) {
+        boolean isOverShare = overShare != null && name.textIs(overShare);
+        if (isOverShare && skippedPart != NO_PART && parts.hasLinks(skippedPart)) {
+            isSkipped = true;
+            return;
+        }
         int row = table.find(name.text(), name.textStart(), name.textLength());
         if (row == TenantTable.ABSENT) {
             row = loadOrKeep(name.textAsString());
         }
         if (row != TenantTable.ABSENT) {
             part = parts.of(row);
+            skippedPart = isOverShare ? part : skippedPart;
             events.address(table.recipient(row), normaliserOf(row));
         }
     }

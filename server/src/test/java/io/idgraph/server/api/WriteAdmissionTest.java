@@ -9,6 +9,7 @@ import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
 import io.idgraph.server.http.RawClient;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -126,6 +127,58 @@ class WriteAdmissionTest {
         assertThat(node.client("key").post(SHARED, LINK).ok().findValuesAsText("reason"))
                 .containsExactly("unavailable");
         flood.close();
+    }
+
+    /** An invalid event shows whether it was read. */
+    @Test
+    void inALargeRequestItsEventsAreNotReadBeyondItsFirstLink() {
+        String invalid = "{\"tenant\":\"t\",\"identifiers\":[]}";
+        String block = "{\"tenant\":\"t\",\"op\":\"block\",\"id\":\"b\",\"identifiers\":[\"device:k\"]}";
+        String ofNobody = "{\"identifiers\":[\"login:a\"]}";
+        String ofAnother = LINK.replace("\"t\"", "\"v\"");
+        String body = String.join("\n", invalid, LARGE, invalid, ofNobody, block, ofAnother, LINK);
+        Door.Ticket neighbour = door.enterAhead(new Door.Sender("u", "u"), 1_000);
+        Door.Ticket flood = door.enterAhead(new Door.Sender("t", "t"), door.creditBytes() * 3 / 4);
+        assertThat(reasonsFor(LINK)).containsExactly("overloaded");
+
+        assertThat(reasonsFor(body))
+                .containsExactly(
+                        "missing_ts",
+                        "overloaded",
+                        "overloaded",
+                        "unknown_tenant",
+                        "overloaded",
+                        "unavailable",
+                        "overloaded");
+        assertThat(reasonsFor(block + " ".repeat(70_000) + block))
+                .as("retractions alone are sent all the same")
+                .containsExactly("unavailable", "unavailable");
+
+        neighbour.close();
+        flood.close();
+        assertThat(reasonsFor(body)).filteredOn("missing_ts"::equals).hasSize(2);
+    }
+
+    @Test
+    void oneWithNothingElseIsAskedToStayAwayForLonger() {
+        Door.Ticket neighbour = door.enterAhead(new Door.Sender("u", "u"), 1_000);
+        Door.Ticket flood = door.enterAhead(new Door.Sender("t", "t"), door.creditBytes() * 3 / 4);
+        assertThat(reasonsFor(LINK)).containsExactly("overloaded");
+
+        TestClient.Reply reply = node.client("key").send("POST", SHARED, BodyPublishers.ofString(LARGE + LINK + LINK));
+        neighbour.close();
+        flood.close();
+
+        assertThat(reply.ok().findValuesAsText("reason")).containsExactly("overloaded", "overloaded", "overloaded");
+        assertThat(reply.ok().get("retry").asInt()).isEqualTo(3);
+        assertThat(reply.headers().firstValue("retry-after")).contains("3");
+    }
+
+    private List<String> reasonsFor(String body) {
+        return node.client("key")
+                .send("POST", SHARED, BodyPublishers.ofString(body))
+                .ok()
+                .findValuesAsText("reason");
     }
 
     private static String head(String path, String more) {
