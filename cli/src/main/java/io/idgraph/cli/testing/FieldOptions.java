@@ -200,6 +200,9 @@ final class FieldOptions {
                 "a rate or a count cannot be negative");
         require(events + lookups > 0, "field traffic needs a --rate or a --lookup-rate above 0");
         require(timeoutMillis == null || timeoutMillis > 0, "--timeout must be above 0");
+        require(
+                timeoutMillis == null || shape == FieldLoad.Shape.MIXED || shape == FieldLoad.Shape.CELL,
+                "--timeout needs --shape mixed or cell, since only a request for many tenants takes one");
         require(!(anyNode && javaClient), "the Java client chooses its own nodes, so --any-node does not apply");
         require(!(pipeline && javaClient), "the Java client has its own connections, so --pipeline does not apply");
         FieldLoad.Way way =
