@@ -68,6 +68,13 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** The same for all but small messages, as a wrong MTU does. Probes then pass, and most work does not. */
+    public void narrowOneWay(String from, String to, int messageBytesMax) {
+        if (!LoopIds.shareNode(from, to)) {
+            link(from, to).cable.messageBytesMax = messageBytesMax;
+        }
+    }
+
     public void cut(String one, String other) {
         cutOneWay(one, other);
         cutOneWay(other, one);
@@ -84,7 +91,10 @@ public final class SimulatedNetwork {
 
     /** Ends all cuts. The conditions stay. */
     public void heal() {
-        links.values().forEach(link -> link.cable.cut = false);
+        links.values().forEach(link -> {
+            link.cable.cut = false;
+            link.cable.messageBytesMax = Integer.MAX_VALUE;
+        });
     }
 
     public long messagesSent() {
@@ -108,7 +118,7 @@ public final class SimulatedNetwork {
         bytesSent += message.bytes().length;
         world.trace(Arrays.hashCode(message.bytes()));
         Link link = link(message.from(), message.to());
-        if (!filter.test(message) || link.cable.cut || world.chance(conditions.loss())) {
+        if (!filter.test(message) || link.cable.cut || message.bytes().length > link.cable.messageBytesMax || world.chance(conditions.loss())) {
             lose(link, message);
             return;
         }
@@ -205,6 +215,7 @@ public final class SimulatedNetwork {
     /** Carries all links from the loops of one machine to those of another. */
     private static final class Cable {
         boolean cut;
+        int messageBytesMax = Integer.MAX_VALUE;
     }
 
     private static final class Link {

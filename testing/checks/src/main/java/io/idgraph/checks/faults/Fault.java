@@ -12,6 +12,8 @@ public enum Fault {
     CUT_OFF,
     CUT_ONE_WAY,
     CUT_ONE_LINK,
+    NARROW_LINKS,
+    STARVE,
     EMPTY_DISK,
     DAMAGED_DISK,
     OLD_DISK,
@@ -33,6 +35,8 @@ public enum Fault {
             case CUT_OFF -> Outages.cutOff(stage);
             case CUT_ONE_WAY -> Outages.cutOneWay(stage);
             case CUT_ONE_LINK -> Outages.cutOneLink(stage);
+            case NARROW_LINKS -> Outages.narrowLinks(stage);
+            case STARVE -> Outages.starve(stage);
             case EMPTY_DISK -> Outages.emptyDisk(stage);
             case DAMAGED_DISK -> Outages.damagedDisk(stage);
             case OLD_DISK -> Outages.oldDisk(stage);

@@ -16,6 +16,8 @@ final class Outages {
     /** Enough for two nodes to elect a leader and acknowledge writes, if they wrongly would. */
     private static final Duration TEMPTATION = Duration.ofSeconds(8);
 
+    private static final Duration STARVED_RUN = Duration.ofMillis(20);
+
     private Outages() {}
 
     static void kill(Stage stage) throws IOException {
@@ -65,6 +67,30 @@ final class Outages {
     static void cutOneLink(Stage stage) throws IOException {
         stage.cutBetween(stage.leader, stage.follower);
         healAfterService(stage);
+    }
+
+    /** The leader's probes pass, and its larger messages do not. */
+    static void narrowLinks(Stage stage) throws IOException {
+        for (int other : List.of(stage.follower, stage.otherFollower)) {
+            stage.network.narrow(stage.leader, other);
+            stage.network.narrow(other, stage.leader);
+        }
+        stage.hold(TEMPTATION);
+        healAfterService(stage);
+    }
+
+    /** The leader runs a fifth of the time, which is often enough to answer every probe. */
+    static void starve(Stage stage) throws IOException {
+        long end = System.nanoTime() + PAST_FRESHNESS.toNanos();
+        while (System.nanoTime() < end) {
+            stage.cluster.pause(stage.leader);
+            try {
+                stage.hold(STARVED_RUN.multipliedBy(4));
+            } finally {
+                stage.cluster.resume(stage.leader);
+            }
+            stage.hold(STARVED_RUN);
+        }
     }
 
     static void emptyDisk(Stage stage) throws IOException {

@@ -8,7 +8,7 @@ public enum Fault {
     BLACKOUT,
     PAUSE,
     PARTITION,
-    /** Single links are cut, some in one direction only. */
+    /** Single links are cut, some in one direction only. Or one node's links pass only small messages. */
     BROKEN_LINKS,
     /** Loss, delay, duplication and reordering. */
     BAD_NETWORK,
@@ -20,6 +20,7 @@ public enum Fault {
     SLOW_CPU,
     /** Shards fill up, so writes are refused and tenants are moved and spread. */
     SHORT_OF_MEMORY,
+    /** Or it hangs, while its node answers. */
     SLOW_DISK,
     FULL_DISK,
     FAILING_SYNC,

@@ -105,14 +105,14 @@ public final class Nemesis {
             case PAUSE -> strike(fault, outages::pause);
             case PARTITION ->
                 strike(fault, node -> outages.isolate(List.of(node, world.chance(0.5) ? node : outages.anyNode())));
-            case BROKEN_LINKS -> strike(fault, _ -> outages.breakLinks());
+            case BROKEN_LINKS -> strike(fault, world.chance(0.4) ? outages::narrowLinks : _ -> outages.breakLinks());
             case BAD_NETWORK -> strike(fault, _ -> outages.degradeNetwork());
             case CLOCK_JUMP -> strike(fault, outages::jumpClock);
             case AMBUSH -> ambushes.lay();
             case LEADER_TRANSFER -> strike(fault, this::transferLeadership);
             case SLOW_CPU -> strike(fault, outages::slowCpu);
             case SHORT_OF_MEMORY -> strike(fault, outages::shrinkMemory);
-            case SLOW_DISK -> strike(fault, outages::slowDisk);
+            case SLOW_DISK -> strike(fault, world.chance(0.3) ? outages::hangDisk : outages::slowDisk);
             case FAILING_ARCHIVE -> strike(fault, _ -> outages.troubleArchive());
             case FULL_DISK -> strike(fault, outages::fillDisk);
             case FAILING_SYNC -> strikeVictim(fault, losses::failSyncs);

@@ -80,6 +80,23 @@ record Outages(World world, Observer observer, Cluster cluster, NetworkCondition
         world.schedule(duration(), this::mendLinks);
     }
 
+    /** Probes pass, and most work does not. */
+    void narrowLinks(SimulatedNode node) {
+        int bytes = world.pick(List.of(100, 300, 1_400));
+        boolean isOutward = world.chance(0.7);
+        boolean isInward = !isOutward || world.chance(0.5);
+        observer.trace(() -> node.name() + " has links for only " + bytes + " bytes");
+        for (SimulatedNode other : cluster.nodes()) {
+            if (isOutward) {
+                world.network().narrowOneWay(node.name(), other.name(), bytes);
+            }
+            if (isInward) {
+                world.network().narrowOneWay(other.name(), node.name(), bytes);
+            }
+        }
+        world.schedule(duration(), this::mendLinks);
+    }
+
     void mendLinks() {
         observer.trace(() -> "links mended");
         world.network().heal();
@@ -116,6 +133,14 @@ record Outages(World world, Observer observer, Cluster cluster, NetworkCondition
         observer.trace(() -> node.name() + " has a slow disk");
         node.machine().drive().setSyncMicros(1_000, world.pick(List.of(20_000, 300_000, 1_500_000)));
         world.schedule(duration(), node.machine().drive()::mend);
+    }
+
+    /** The node answers all the while, and no sync fails. */
+    void hangDisk(SimulatedNode node) {
+        int millis = (int) duration();
+        observer.trace(() -> node.name() + " has a disk that hangs");
+        node.machine().drive().setSyncMicros(1_000 * millis, 1_000 * millis);
+        world.schedule(millis / 2, node.machine().drive()::mend);
     }
 
     void fillDisk(SimulatedNode node) {

@@ -23,6 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class Switchboard implements AutoCloseable {
     private static final Duration POLL_WHILE_CUT = Duration.ofMillis(10);
     private static final int BUFFER_BYTES = 64 * 1024;
+    private static final int NARROW_BYTES = 1_500;
 
     private record Direction(int from, int to) {}
 
@@ -30,6 +31,7 @@ public final class Switchboard implements AutoCloseable {
     private final Duration delay;
     private final Map<Integer, ServerSocket> listeners = new ConcurrentHashMap<>();
     private final Set<Direction> cuts = ConcurrentHashMap.newKeySet();
+    private final Set<Direction> narrows = ConcurrentHashMap.newKeySet();
 
     public Switchboard(Nodes nodes, Duration roundTrip) {
         this.nodes = nodes;
@@ -47,7 +49,13 @@ public final class Switchboard implements AutoCloseable {
         cuts.add(new Direction(from, to));
     }
 
+    /** Stops each connection at the first bytes that need a large packet, as a wrong MTU does. The others go on. */
+    public void narrow(int from, int to) {
+        narrows.add(new Direction(from, to));
+    }
+
     public void heal() {
+        narrows.clear();
         cuts.clear();
     }
 
@@ -96,7 +104,7 @@ public final class Switchboard implements AutoCloseable {
             byte[] buffer = new byte[BUFFER_BYTES];
             while (true) {
                 int length = source.getInputStream().read(buffer);
-                while (cuts.contains(direction)) {
+                while (cuts.contains(direction) || (length > NARROW_BYTES && narrows.contains(direction))) {
                     LockSupport.parkNanos(POLL_WHILE_CUT.toNanos());
                 }
                 if (length < 0) {
