@@ -2,6 +2,7 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.replication.checkpoint.LogLeases;
 import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.replica.Pacer.Laggard;
@@ -59,7 +60,7 @@ final class Laggards {
         } else {
             follower.lag.reset();
         }
-        if (!pacer.isFarBehind(follower.appliedIndex, now)) {
+        if (!pacer.isFarBehind(follower.appliedIndex, now) && (isApplying(node) || !isLearner(node))) {
             follower.keptUpAtMillis = now;
         }
         long matchIndex = raft.matchIndex(node);
@@ -79,7 +80,7 @@ final class Laggards {
                 .filter(this::isWarm)
                 .map(voter -> rounds.follower(voter).appliedIndex)
                 .max(Comparator.naturalOrder())
-                .map(index -> new Laggard(BEST_VOTER, Stage.APPLYING, index, 0))
+                .map(index -> new Laggard(BEST_VOTER, Stage.APPLYING, true, index, 0))
                 .stream();
     }
 
@@ -87,20 +88,43 @@ final class Laggards {
         LogLeases.Lease lease = leases.of(node);
         Follower follower = rounds.follower(node);
         if (lease != null && (!isApplying(node) || lease.index() > follower.matchIndex)) {
-            return new Laggard(node, Stage.RECEIVING, lease.index(), lease.fetchedBytes());
+            return new Laggard(node, Stage.RECEIVING, mustReceive(node), lease.index(), lease.fetchedBytes());
         }
         return isApplying(node) && isWarm(node)
-                ? new Laggard(node, isNeeded(node) ? Stage.APPLYING : Stage.APPLYING_UNNEEDED, follower.appliedIndex, 0)
+                ? new Laggard(node, Stage.APPLYING, isNeeded(node), follower.appliedIndex, 0)
                 : null;
     }
 
-    /** A voter that can be replaced is not, or one slow machine would slow every shard that it has. */
+    /** Whether any peer that the log is kept for is one that the group needs. */
+    boolean isAnyLeaseNeeded() {
+        return store.members().nodes().stream().anyMatch(node -> leases.of(node) != null && mustReceive(node));
+    }
+
+    /** A voter that lacks entries leaves them with too few copies. */
+    private boolean mustReceive(String node) {
+        return !isLearner(node) || isNeeded(node);
+    }
+
+    /**
+     * Not a voter that can be replaced or may get its CPU back, or one slow machine would slow every shard that it has.
+     * Nor a learner beside three sound voters, whose move can wait or be called off. Either is in the end.
+     */
     private boolean isNeeded(String node) {
+        Follower follower = rounds.follower(node);
+        boolean isOverdue = context.now() - follower.keptUpAtMillis > REPLACEMENT_MILLIS;
         if (!store.members().learners().isEmpty()) {
-            return isLearner(node);
+            return isLearner(node) && (isOverdue || lacksSoundVoter());
         }
-        return !context.guide().hasSpareNode()
-                || context.now() - rounds.follower(node).keptUpAtMillis > REPLACEMENT_MILLIS;
+        return isOverdue || !(context.guide().hasSpareNode() || follower.fitness.isStarved());
+    }
+
+    private boolean lacksSoundVoter() {
+        long soundFollowers = applyingVoters()
+                .map(rounds::follower)
+                .filter(voter -> voter.isReady && !voter.isRecovering && voter.fitness.canWrite())
+                .filter(voter -> !pacer.isFarBehind(voter.appliedIndex, context.now()))
+                .count();
+        return soundFollowers < Membership.VOTERS - 1;
     }
 
     private boolean isLearner(String node) {

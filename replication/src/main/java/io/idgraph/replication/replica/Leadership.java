@@ -30,7 +30,7 @@ final class Leadership {
     /** A leader that commits none of its proposals for this many heartbeats gives up, unless full disks are why. */
     private static final int STALLED_HEARTBEATS_MAX = 20;
 
-    /** A leader hands over once a follower's disk has been much faster than its own for this many heartbeats. */
+    /** A leader hands over once a follower's disk or CPU has been much faster than its own for this many heartbeats. */
     private static final int SLOW_HEARTBEATS_MAX = 4;
 
     /** A follower is caught up if it has applied what was committed this many heartbeats ago. */
@@ -141,7 +141,7 @@ final class Leadership {
 
     /**
      * To the voter that has most of the log, so that proposals wait least, except that a stopping node shares its groups
-     * among peers with sound disks. Before this term is open, only one that has applied the whole log counts as caught
+     * among peers with sound disks and CPUs. Before this term is open, only one that has applied the whole log counts as caught
      * up, so it can serve sooner.
      */
     void handOverIfUnfit() {
@@ -228,7 +228,7 @@ final class Leadership {
             }
             reconcile();
             laggards.heartbeat();
-            isLeasedLogNearlyFull = checkpoints.isLeasedLogNearlyFull();
+            isLeasedLogNearlyFull = checkpoints.isLeasedLogNearlyFull() && laggards.isAnyLeaseNeeded();
             slowHeartbeats = successors().anyMatch(this::isMuchFaster) ? slowHeartbeats + 1 : 0;
             handOverIfUnfit();
             wake();

@@ -35,17 +35,16 @@ final class Pacer {
     /** What a laggard is busy with. Its progress is compared only within one stage. */
     enum Stage {
         RECEIVING,
-        APPLYING,
-        /** The same, but the group can do without it. */
-        APPLYING_UNNEEDED
+        APPLYING
     }
 
-    /** @param index the last entry that it has received or applied */
-    record Laggard(String node, Stage stage, long index, long fetchedBytes) {
-        boolean isNeeded() {
-            return stage != Stage.APPLYING_UNNEEDED;
-        }
-    }
+    /**
+     * One that is behind.
+     *
+     * @param isNeeded false if the group can do without it
+     * @param index the last entry that it has received or applied
+     */
+    record Laggard(String node, Stage stage, boolean isNeeded, long index, long fetchedBytes) {}
 
     private record Sample(Laggard laggard, long doneBytes, long appendedBytes, long millis) {}
 
@@ -119,11 +118,10 @@ final class Pacer {
     }
 
     private long millisBetweenReviews(Laggard laggard) {
-        return switch (laggard.stage()) {
-            case RECEIVING -> COPY_WATCH_MILLIS;
-            case APPLYING -> WATCH_MILLIS;
-            case APPLYING_UNNEEDED -> isPacing() ? PACE_MILLIS : WATCH_MILLIS;
-        };
+        if (!laggard.isNeeded()) {
+            return isPacing() ? PACE_MILLIS : WATCH_MILLIS;
+        }
+        return laggard.stage() == Stage.RECEIVING ? COPY_WATCH_MILLIS : WATCH_MILLIS;
     }
 
     private void review(Sample then, Sample now) {

@@ -27,7 +27,7 @@ class PacerTest {
         for (long index = 1; index < 400; index++) {
             long now = index * HEARTBEAT_MILLIS;
             pacer.appended(index, 1_000, now);
-            var laggard = new Pacer.Laggard("b", Pacer.Stage.APPLYING, 1 + index / 3, 0);
+            var laggard = new Pacer.Laggard("b", Pacer.Stage.APPLYING, true, 1 + index / 3, 0);
             boolean isHeard = index != 200 && pacer.isFarBehind(laggard.index(), now);
             pacer.heartbeat(isHeard ? laggard : null, now);
 
@@ -47,7 +47,7 @@ class PacerTest {
                 return true;
             }
             long applied = appliedAfterHeartbeats.applyAsLong(heartbeats);
-            var laggard = new Pacer.Laggard("b", Pacer.Stage.APPLYING_UNNEEDED, applied, 0);
+            var laggard = new Pacer.Laggard("b", Pacer.Stage.APPLYING, false, applied, 0);
             pacer.heartbeat(pacer.isFarBehind(applied, now) ? laggard : null, now);
         }
         return false;
