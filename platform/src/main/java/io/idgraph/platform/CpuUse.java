@@ -5,13 +5,22 @@ package io.idgraph.platform;
  *
  * @param running the time that the loop had a core
  * @param waiting the time that it had work and no core
+ * @param stolen the part of that time in which no process had one: the hypervisor had it, or the node was stopped
  * @param ofAllCores what its whole node used of the cores that it is meant to have
  */
-public record CpuUse(double running, double waiting, double ofAllCores) {
-    public static final CpuUse UNKNOWN = new CpuUse(0, 0, 0);
+public record CpuUse(double running, double waiting, double stolen, double ofAllCores) {
+    public static final CpuUse UNKNOWN = new CpuUse(0, 0, 0, 0);
 
     private static final double SATURATED = 0.8;
     private static final double OF_ALL_CORES_WHEN_STARVED = 2 / 3.0;
+
+    /** With less, a loop has too little to do for its machine to be judged. */
+    private static final double STOLEN_MIN = 0.1;
+
+    private static final double STOLEN_PER_RUNNING = 2 / 3.0;
+
+    /** The node's own traffic can keep other processes as busy as the node, but not this many times as busy. */
+    private static final double CROWDED_OUT = 3;
 
     /** The share that it used of the time that it could have had. */
     public double busy() {
@@ -19,10 +28,21 @@ public record CpuUse(double running, double waiting, double ofAllCores) {
     }
 
     /**
-     * Whether it is hardly ever idle, because something outside its node has the cores. A node that fills its cores itself is
+     * Whether its work waits because something outside its node has the cores. A node that fills its cores itself is
      * only overloaded, and its work would overload the next one too.
      */
     public boolean isStarved() {
-        return running + waiting > SATURATED && waiting > running && ofAllCores < OF_ALL_CORES_WHEN_STARVED;
+        return isStarved(1);
+    }
+
+    /** The same beyond doubt, so that the work would be done sooner on any sound machine. */
+    public boolean isPlainlyStarved() {
+        return isStarved(CROWDED_OUT);
+    }
+
+    private boolean isStarved(double waitingPerRunning) {
+        boolean isRobbed = stolen > Math.max(STOLEN_MIN, STOLEN_PER_RUNNING * running);
+        boolean isCrowdedOut = running + waiting > SATURATED && waiting > waitingPerRunning * running;
+        return (isRobbed || isCrowdedOut) && ofAllCores < OF_ALL_CORES_WHEN_STARVED;
     }
 }

@@ -32,9 +32,9 @@ public interface Loop extends Executor {
         return 0;
     }
 
-    /** Since the last call, so there can be only one caller. */
-    default CpuUse takeCpuUse() {
-        return CpuUse.UNKNOWN;
+    /** Each reading, which must be taken on the loop, is of the time since that meter's last. */
+    default Supplier<CpuUse> cpuMeter() {
+        return () -> CpuUse.UNKNOWN;
     }
 
     RandomGenerator random();

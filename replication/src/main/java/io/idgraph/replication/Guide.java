@@ -62,6 +62,11 @@ public interface Guide {
         return false;
     }
 
+    /** Whether all peers can read that a node is starved of CPU. */
+    default boolean mayTellOfStarving() {
+        return false;
+    }
+
     /** The time that most nodes agree on, if that is known. */
     default OptionalLong agreedMillis() {
         return OptionalLong.empty();

@@ -108,6 +108,12 @@ public interface Replicas {
     /** Whether writes to the log have lately failed more than once, even if each was saved in the end. */
     boolean hasFlakyDisk();
 
+    /** Whether this loop does not get the CPU that it needs, and other nodes lead all its groups. */
+    boolean isRelieved();
+
+    /** The same, once the lack of CPU is more than a passing one. */
+    boolean isRelievedForLong();
+
     /** Whether only the reserve is left. */
     boolean hasFullDisk();
 

@@ -2,6 +2,7 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,41 @@ class HandoverTest {
         cluster.write(5);
 
         assertThat(cluster.leaders(0)).containsExactly("a");
+    }
+
+    @Test
+    void aLeaderThatIsStarvedOfCpuHandsOverWithinSecondsAndGetsNothingBackUntilItIsWell() {
+        cluster.world.runFor(1000);
+        cluster.machine("a").stealCpu(1000);
+        cluster.world.runFor(3000);
+
+        assertThat(cluster.leaders(0)).hasSize(1).doesNotContain("a");
+        String successor = cluster.awaitLeader(0);
+        cluster.group(successor, 0).transferLeadership("a");
+        cluster.world.runFor(500);
+        assertThat(cluster.leaders(0)).containsExactly(successor);
+
+        cluster.machine("a").setTaskMicros(Machine.USUAL_TASK_MICROS);
+        cluster.world.runFor(25_000);
+        cluster.group(successor, 0).transferLeadership("a");
+        cluster.world.runFor(5_000);
+        assertThat(cluster.leaders(0)).containsExactly("a");
+    }
+
+    @Test
+    void butNotForAHiccupNorIfItsPeersAreStarvedToo() {
+        cluster.world.runFor(1000);
+        cluster.machine("a").stealCpu(1000);
+        cluster.world.runFor(900);
+        cluster.machine("a").setTaskMicros(Machine.USUAL_TASK_MICROS);
+        cluster.world.runFor(5000);
+        assertThat(cluster.leaders(0)).containsExactly("a");
+
+        cluster.nodes.forEach(node -> cluster.machine(node).stealCpu(1000));
+        for (int second = 0; second < 30; second++) {
+            cluster.world.runFor(1000);
+            assertThat(cluster.leaders(0)).containsExactly("a");
+        }
     }
 
     @Test

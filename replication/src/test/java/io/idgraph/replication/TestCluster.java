@@ -134,6 +134,11 @@ final class TestCluster {
             }
 
             @Override
+            public boolean mayTellOfStarving() {
+                return true;
+            }
+
+            @Override
             public boolean mayLogCopies() {
                 return true;
             }

@@ -34,6 +34,9 @@ public enum Feature {
     /** A shard's answer to a write says when the write's credit returns. */
     SHARD_GRANTS(Levels.THIRD),
 
+    /** A follower tells its leader when it is starved of CPU, and a leader that is hands over by itself. */
+    STARVED_FITNESS(Levels.THIRD),
+
     /** A lookup can list members by type and recency, and a key can be limited to some types. */
     TYPED_LOOKUPS(Levels.THIRD),
 

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
@@ -110,6 +111,11 @@ public final class CatalogGuide implements Guide {
     @Override
     public boolean mayLogCopies() {
         return identity.current() >= Levels.SECOND && identity.isSaved();
+    }
+
+    @Override
+    public boolean mayTellOfStarving() {
+        return Feature.STARVED_FITNESS.isOnAt(identity.current());
     }
 
     @Override

@@ -18,6 +18,7 @@ public final class LoadMeter {
     private static final double RATE_MIN = 0.01;
 
     private final Loop loop;
+    private final Supplier<CpuUse> cpuMeter;
     private final Int2IntOpenHashMap lookups = new Int2IntOpenHashMap();
     private final Map<Integer, Double> rates = new TreeMap<>();
     private Supplier<NodeMemory> memory = () -> NodeMemory.EMPTY;
@@ -25,6 +26,7 @@ public final class LoadMeter {
 
     public LoadMeter(Loop loop) {
         this.loop = loop;
+        cpuMeter = loop.cpuMeter();
         sinceNanos = loop.nanoTime();
     }
 
@@ -40,7 +42,7 @@ public final class LoadMeter {
     NodeLoad read(List<ShardLoad> shards) {
         double seconds = Math.max(1, (loop.nanoTime() - sinceNanos) / 1e9);
         sinceNanos = loop.nanoTime();
-        CpuUse cpu = loop.takeCpuUse();
+        CpuUse cpu = cpuMeter.get();
         rates.replaceAll((_, rate) -> (1 - SMOOTHING) * rate);
         lookups.forEach((tenant, count) -> rates.merge(tenant, SMOOTHING * count / seconds, Double::sum));
         lookups.clear();

@@ -22,6 +22,11 @@ public final class LocalReplicas {
     /** Longer than the control leader takes to notice that a shard's leader has died. */
     private static final long BEHIND_MILLIS = 5_000;
 
+    private static final Problem STARVED = new Problem(
+            "starved",
+            "something else has its CPU, so other nodes lead its shards and clients are sent elsewhere."
+                    + " Look for steal time, swapping or another busy process, or replace the machine");
+
     private final NodeInfo self;
     private final List<String> seeds;
     private final Replicas replicas;
@@ -67,7 +72,12 @@ public final class LocalReplicas {
                 copy.activeAtStart(),
                 copy.startedAfterRetirement(),
                 holdsAudit,
-                steady && member != null && complete && replicas.canWrite() && !hasFailedDisk(),
+                steady
+                        && member != null
+                        && complete
+                        && replicas.canWrite()
+                        && !hasFailedDisk()
+                        && !replicas.isRelievedForLong(),
                 led().stream()
                         .map(group -> new Report.Lead(
                                 group.id(),
@@ -87,7 +97,14 @@ public final class LocalReplicas {
     }
 
     List<Problem> problems() {
-        return DiskProblems.of(replicas);
+        List<Problem> ofDisk = DiskProblems.of(replicas);
+        return replicas.isRelievedForLong()
+                ? Stream.concat(ofDisk.stream(), Stream.of(STARVED)).toList()
+                : ofDisk;
+    }
+
+    boolean isRelieved() {
+        return replicas.isRelieved();
     }
 
     /** Whether the data is of the first level, at which no shard serves. */

@@ -40,6 +40,7 @@ public final class Readiness implements NodeHealth {
     private final KeyLease lease;
     private volatile @Nullable String obstacle = "this node is starting";
     private volatile boolean leaving;
+    private volatile boolean isStarved;
     private BooleanSupplier listens = () -> true;
     private Supplier<List<Problem>> diskProblems = List::of;
     private boolean warm;
@@ -55,7 +56,10 @@ public final class Readiness implements NodeHealth {
 
     public void start(LocalReplicas replicas) {
         diskProblems = replicas::problems;
-        loop.every(TICK_MILLIS, () -> obstacle = findObstacle(replicas));
+        loop.every(TICK_MILLIS, () -> {
+            obstacle = findObstacle(replicas);
+            isStarved = replicas.isRelieved();
+        });
     }
 
     public void startOnlyOnce(BooleanSupplier listens) {
@@ -81,6 +85,11 @@ public final class Readiness implements NodeHealth {
     @Override
     public boolean isRecovering() {
         return !heartbeats.isUp();
+    }
+
+    @Override
+    public boolean isStarved() {
+        return isStarved;
     }
 
     @Override

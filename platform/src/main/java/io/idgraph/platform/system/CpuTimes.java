@@ -11,11 +11,18 @@ import java.util.Arrays;
 /**
  * The system's counters of CPU time for one thread, its process and its machine.
  *
+ * @param taskNanos how long the thread's tasks have taken, by the clock
  * @param queuedNanos how long the thread has waited for the kernel to give it a core
  * @param stolenTicks how long the whole machine has waited for its hypervisor, beside {@code workedTicks} of running
  */
 record CpuTimes(
-        long clockNanos, long threadNanos, long queuedNanos, long processNanos, long workedTicks, long stolenTicks) {
+        long clockNanos,
+        long taskNanos,
+        long threadNanos,
+        long queuedNanos,
+        long processNanos,
+        long workedTicks,
+        long stolenTicks) {
     private static final Path THREAD_COUNTERS = Path.of("/proc/thread-self/schedstat");
     private static final Path MACHINE_COUNTERS = Path.of("/proc/stat");
 
@@ -25,10 +32,11 @@ record CpuTimes(
     private static final int IOWAIT = 4;
     private static final int STEAL = 7;
 
-    static CpuTimes ofThisThread() {
+    static CpuTimes ofThisThread(long taskNanos) {
         long[] machine = firstLineOf(MACHINE_COUNTERS);
         return new CpuTimes(
                 System.nanoTime(),
+                taskNanos,
                 ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
                 firstLineOf(THREAD_COUNTERS)[QUEUED],
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
@@ -39,11 +47,17 @@ record CpuTimes(
     CpuUse since(CpuTimes before, int cores) {
         double nanos = Math.max(1, clockNanos - before.clockNanos);
         double running = (threadNanos - before.threadNanos) / nanos;
-        // Time that is stolen from a running thread is in none of its own counters.
-        double stolen = running * (stolenTicks - before.stolenTicks) / Math.max(1, workedTicks - before.workedTicks);
+        double queued = (queuedNanos - before.queuedNanos) / nanos;
+        // Time that is stolen from a running thread is in none of its own counters. Nor does every host own up to it,
+        // nor is a process that is stopped or swapped out queued, but tasks then take longer than those counters
+        // explain.
+        double stolen = Math.max(
+                running * (stolenTicks - before.stolenTicks) / Math.max(1, workedTicks - before.workedTicks),
+                (taskNanos - before.taskNanos) / nanos - running - queued);
         return new CpuUse(
                 running,
-                Math.min(1 - running, (queuedNanos - before.queuedNanos) / nanos + stolen),
+                Math.min(1 - running, queued + stolen),
+                Math.min(1 - running, stolen),
                 (processNanos - before.processNanos) / nanos / cores);
     }
 

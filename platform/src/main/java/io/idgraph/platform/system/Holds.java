@@ -11,6 +11,7 @@ final class Holds {
 
     private ObjLongConsumer<String> listener = (_, _) -> {};
     private Object culprit = "";
+    private long totalNanos;
 
     /** Any young collection clears it, which tells a pause from a slow task at no cost. */
     private WeakReference<Object> canary = new WeakReference<>(null);
@@ -34,9 +35,15 @@ final class Holds {
 
     void end(long began) {
         long nanos = System.nanoTime() - began;
+        totalNanos += nanos;
         if (nanos >= LONG_NANOS) {
             listener.accept(canary.refersTo(null) ? COLLECTOR : name(), nanos);
         }
+    }
+
+    /** Of all tasks so far, by the clock. */
+    long totalNanos() {
+        return totalNanos;
     }
 
     /** A lambda goes by the class that it was written in. */

@@ -8,9 +8,10 @@ import io.idgraph.wire.ByteWriter;
  *
  * @param isRetiring it is about to stop
  * @param syncMillis how long its log has lately taken to sync
+ * @param isStarved something else has its CPU
  */
-public record Fitness(boolean canWrite, boolean isLoading, boolean isRetiring, long syncMillis) {
-    public static final Fitness UNKNOWN = new Fitness(true, true, false, 0);
+public record Fitness(boolean canWrite, boolean isLoading, boolean isRetiring, long syncMillis, boolean isStarved) {
+    public static final Fitness UNKNOWN = new Fitness(true, true, false, 0, false);
 
     private static final int SLOW_FACTOR = 3;
     private static final int NOISE_MILLIS = 5;
@@ -20,14 +21,16 @@ public record Fitness(boolean canWrite, boolean isLoading, boolean isRetiring, l
     }
 
     public boolean isMuchSlowerThan(Fitness other) {
-        return syncMillis > SLOW_FACTOR * other.syncMillis + NOISE_MILLIS;
+        return isStarved != other.isStarved ? isStarved : syncMillis > SLOW_FACTOR * other.syncMillis + NOISE_MILLIS;
     }
 
+    /** It must end its message. */
     public ByteWriter write(ByteWriter out) {
-        return out.bool(canWrite).bool(isLoading).bool(isRetiring).varint(syncMillis);
+        out.bool(canWrite).bool(isLoading).bool(isRetiring).varint(syncMillis);
+        return isStarved ? out.bool(true) : out;
     }
 
     public static Fitness read(ByteReader in) {
-        return new Fitness(in.bool(), in.bool(), in.bool(), in.smallVarint());
+        return new Fitness(in.bool(), in.bool(), in.bool(), in.smallVarint(), in.hasMore() && in.bool());
     }
 }

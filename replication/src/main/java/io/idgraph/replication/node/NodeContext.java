@@ -21,6 +21,7 @@ public record NodeContext(
         StateMachineFactory machines,
         RateLimiter fetchRate,
         Availability availability,
+        CpuWatch cpu,
         Surroundings surroundings) {
     public NodeContext(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
         this(
@@ -30,6 +31,7 @@ public record NodeContext(
                 machines,
                 new RateLimiter(settings.catchUpBytesPerSecond()),
                 new Availability(),
+                new CpuWatch(platform.loop().cpuMeter()),
                 new Surroundings());
     }
 
@@ -46,7 +48,8 @@ public record NodeContext(
                 store.canWrite(),
                 availability.isLoading(),
                 availability.isRetiring(),
-                store.log().syncMillis());
+                store.log().syncMillis(),
+                cpu.isStarved(now()) && guide().mayTellOfStarving());
     }
 
     public Loop loop() {

@@ -269,6 +269,19 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public boolean isRelieved() {
+        return context.cpu().isStarved(context.now())
+                && context.guide().mayTellOfStarving()
+                && !groups().isEmpty()
+                && groups().stream().noneMatch(group -> context.self().equals(group.leader()));
+    }
+
+    @Override
+    public boolean isRelievedForLong() {
+        return context.cpu().isLasting() && isRelieved();
+    }
+
+    @Override
     public boolean hasFullDisk() {
         return store.free().isFull();
     }
@@ -308,6 +321,7 @@ public final class ReplicaHost implements Replicas {
         if (LoadOrder.arrange(replicas.values())) {
             context.availability().finishedLoading();
         }
+        context.cpu().heartbeat(context.now());
         all().forEach(Replica::heartbeat);
         runCheck.heartbeat();
         scrub.heartbeat();

@@ -26,6 +26,7 @@ public final class Machine {
     private double clockRate = 1;
     private final List<BooleanSupplier> afterTasks = new ArrayList<>();
     private int taskMicros = USUAL_TASK_MICROS;
+    private boolean isCpuStolen;
     private long spentNanos;
     private boolean powered = true;
     private boolean seesStores = true;
@@ -146,6 +147,17 @@ public final class Machine {
     /** How long each task on the loop takes. */
     public void setTaskMicros(int micros) {
         taskMicros = micros;
+        isCpuStolen = false;
+    }
+
+    /** The same, with a cause that the machine's counters leave in no doubt. */
+    public void stealCpu(int micros) {
+        taskMicros = micros;
+        isCpuStolen = true;
+    }
+
+    boolean isCpuStolen() {
+        return first.isCpuStolen;
     }
 
     /** Delays the loop's next task, as if the present one took that much longer. */

@@ -17,6 +17,8 @@ final class SimulatedLoop implements Loop {
 
     private static final int ASIDE_MILLIS_MAX = 10;
 
+    private static final double RUNNING_WHEN_SLOWED_MIN = 0.3;
+
     private final World world;
     private final Machine machine;
     private final double clockRate;
@@ -80,9 +82,15 @@ final class SimulatedLoop implements Loop {
 
     /** A machine that has been slowed passes for one that must wait for its core. */
     @Override
-    public CpuUse takeCpuUse() {
-        double share = (double) Machine.USUAL_TASK_MICROS / machine.taskMicros();
-        return share >= 1 ? CpuUse.UNKNOWN : new CpuUse(share, 1 - share, share);
+    public Supplier<CpuUse> cpuMeter() {
+        return () -> {
+            double share = (double) Machine.USUAL_TASK_MICROS / machine.taskMicros();
+            if (share >= 1) {
+                return CpuUse.UNKNOWN;
+            }
+            double running = Math.max(share, RUNNING_WHEN_SLOWED_MIN);
+            return new CpuUse(running, 1 - running, machine.isCpuStolen() ? 1 - running : 0, share);
+        };
     }
 
     @Override

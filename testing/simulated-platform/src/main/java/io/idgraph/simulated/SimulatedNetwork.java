@@ -118,7 +118,10 @@ public final class SimulatedNetwork {
         bytesSent += message.bytes().length;
         world.trace(Arrays.hashCode(message.bytes()));
         Link link = link(message.from(), message.to());
-        if (!filter.test(message) || link.cable.cut || message.bytes().length > link.cable.messageBytesMax || world.chance(conditions.loss())) {
+        if (!filter.test(message)
+                || link.cable.cut
+                || message.bytes().length > link.cable.messageBytesMax
+                || world.chance(conditions.loss())) {
             lose(link, message);
             return;
         }

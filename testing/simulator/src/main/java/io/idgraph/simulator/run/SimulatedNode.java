@@ -265,7 +265,11 @@ public final class SimulatedNode {
     public void slowDown(int taskMicros) {
         trace("has a slow CPU");
         disturbances++;
-        machine.setTaskMicros(taskMicros);
+        if (world.chance(0.5)) {
+            machine.stealCpu(taskMicros);
+        } else {
+            machine.setTaskMicros(taskMicros);
+        }
     }
 
     public void resume() {
