@@ -3,6 +3,7 @@ package io.idgraph.node;
 import static io.idgraph.node.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** How often spread tenants have epochs under collectors' writes, and whom their drafts ask. Times are simulated. */
@@ -77,12 +79,35 @@ class EpochMessagesTest {
         assertThat(waits).allMatch(wait -> wait < 200);
     }
 
+    /** No epoch counts a whole tenant's events, so the followers would pass for up to date. */
+    @Test
+    void theFirstRangeOfAWholeTenantIsCopiedFromItsLeader() {
+        start(3, 1, new ShardSettings(1_000_000, 24, 5, 12, 400, Long.MAX_VALUE, 0, 0, 1, 3));
+        TenantEntry tenant = cluster.put("t", 1);
+        String leader = cluster.lastingLeaderOfHome(tenant);
+        String[] cookies =
+                IntStream.range(0, 40).mapToObj(i -> "cookie:browser" + i).toArray(String[]::new);
+        String behind = leader.equals("n0") ? "n1" : "n0";
+        cluster.starve(behind, group -> group == tenant.home());
+        Stream.of(cookies).forEach(cookie -> cluster.write(leader, tenant, link(1, cookie)));
+
+        cluster.wish(tenant, tenant.home(), List.of(tenant.home(), tenant.home() % 3 + 1));
+        cluster.world.runFor(5_000);
+
+        assertThat(cluster.call(leader, service -> service.describe(tenant)).shards())
+                .hasSize(2);
+        assertThat(cluster.resolve(leader, tenant, IdentityService.LATEST, cookies)
+                        .profiles())
+                .doesNotContainNull();
+    }
+
     private void start(int nodeCount, int loops) {
+        start(nodeCount, loops, ShardSettings.defaults());
+    }
+
+    private void start(int nodeCount, int loops, ShardSettings shards) {
         var settings = new NodeSettings(
-                ReplicationSettings.defaults(),
-                ControlSettings.defaults(),
-                ShardSettings.defaults(),
-                new GroupCommit.Settings(10, 2));
+                ReplicationSettings.defaults(), ControlSettings.defaults(), shards, new GroupCommit.Settings(10, 2));
         nodes = nodeCount;
         cluster = new TestCluster(settings, 4L << 30, nodeCount, _ -> loops);
         cluster.world.runFor(20_000);

@@ -15,7 +15,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the replica that answers a planner's question. Any will do, since each waits for the epoch named. Another loop of
+ * Chooses the replica that answers a draft's question. Any will do, since each waits for the epoch named. Another loop of
  * this machine costs no packet. Next comes the leader, which is the first to have that epoch.
  */
 public final class DraftSources {

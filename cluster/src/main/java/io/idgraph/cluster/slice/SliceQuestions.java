@@ -24,6 +24,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,21 +93,41 @@ public final class SliceQuestions {
         };
     }
 
-    /** Asks other loops, unless the question costs less to answer here than to send. */
+    /**
+     * Asks leaders, unless the question costs less to answer here than to send. A whole tenant changes without epochs, so
+     * nothing would show that a follower is behind with it.
+     */
     public Asker forPlanner(int tenant, View view, long deadline) {
-        return forPlanner(tenant, view, deadline, localQuestionBytes);
+        return forPlanner(
+                tenant,
+                view,
+                localQuestionBytes,
+                (shard, request) -> groups.toLeader(shard, Method.PLAN_EPOCH, request, deadline));
+    }
+
+    /** For the events of a tenant that is spread, about which any replica can be asked. */
+    public Asker forDraft(int tenant, View view, long deadline) {
+        return forDraft(tenant, view, deadline, localQuestionBytes);
     }
 
     /** The same for a node whose loop is not what limits the tenant. It answers larger questions too, each as a task. */
-    public Asker forPlannerWithTime(int tenant, View view, long deadline, Executor loop) {
+    public Asker forDraftWithTime(int tenant, View view, long deadline, Executor loop) {
         long bytesMax = (long) LOCAL_QUESTIONS_PER_TASK * localQuestionBytes;
-        Asker asker = forPlanner(tenant, view, deadline, bytesMax);
+        Asker asker = forDraft(tenant, view, deadline, bytesMax);
         return (shard, question) -> question.length > localQuestionBytes && shards.replicaIfAny(shard) != null
                 ? CompletableFuture.completedFuture(question).thenComposeAsync(_ -> asker.ask(shard, question), loop)
                 : asker.ask(shard, question);
     }
 
-    private Asker forPlanner(int tenant, View view, long deadline, long localBytesMax) {
+    private Asker forDraft(int tenant, View view, long deadline, long localBytesMax) {
+        return forPlanner(tenant, view, localBytesMax, (shard, request) -> sources.ask(shard, request, deadline));
+    }
+
+    private Asker forPlanner(
+            int tenant,
+            View view,
+            long localBytesMax,
+            BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> elsewhere) {
         return (shard, question) -> {
             var address = new Address(shard, tenant);
             TenantReplica here = question.length <= localBytesMax ? idleHere(address) : null;
@@ -114,7 +135,7 @@ public final class SliceQuestions {
                 return CompletableFuture.completedFuture(plan(here.slice(), question));
             }
             var request = address.request().varint(view.epochOf(shard)).blob(question);
-            return sources.ask(shard, request, deadline).thenApply(Answer::read);
+            return elsewhere.apply(shard, request).thenApply(Answer::read);
         };
     }
 
