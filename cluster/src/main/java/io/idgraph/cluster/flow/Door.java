@@ -35,6 +35,9 @@ public final class Door {
     /** How long admitted writes should wait in the cluster's queues. */
     private static final long QUEUE_MILLIS = 250;
 
+    /** About how long a large body takes to be read and parsed on a busy node. */
+    private static final long SORTING_MILLIS = 60;
+
     /** With fewer, the parser, the disks and the rules would each wait for the others. */
     private static final int REQUESTS_MIN = 3;
 
@@ -52,6 +55,7 @@ public final class Door {
     private final LongSupplier clock;
     private final Executor afterPause;
     private final Throughput saved = new Throughput();
+    private final Throughput leftOut = new Throughput();
     private final BaseLatency latency = new BaseLatency();
     private final Majority inSharedRequests = new Majority();
 
@@ -184,7 +188,12 @@ public final class Door {
     private boolean hasRoom(long now) {
         long credit = creditAt(now);
         boolean isProbeDue = now - lastAdmittedAt > lateMillis();
-        return requests < REQUESTS_MIN || ((inStepBytes < credit || isProbeDue) && heldBytes < credit + bounds.most());
+        return requests < REQUESTS_MIN || ((bytesForCluster(now) < credit || isProbeDue) && heldBytes < credit + bounds.most());
+    }
+
+    /** Part of what is being read will be left out, and must not crowd out what will be saved. */
+    private long bytesForCluster(long now) {
+        return inStepBytes - Math.min(Math.min(unsortedBytes, inStepBytes), leftOut.bytesIn(SORTING_MILLIS, now));
     }
 
     /**
@@ -198,7 +207,7 @@ public final class Door {
         long own = bytesByTenant.getOrDefault(tenant, 0L);
         long ofOthers = heldBytes - unsortedBytes - own;
         return ofOthers > 0
-                && own > 2 * (credit - Math.max(own, inStepBytes))
+                && own > 2 * (credit - Math.max(own, bytesForCluster(clock.getAsLong())))
                 && (own > Math.max(ofOthers, credit / 4) || (own > 0 && inSharedRequests.leadsBy(tenant, credit / 2)));
     }
 
@@ -448,6 +457,8 @@ public final class Door {
                     latency.add(now - admittedAt, !ring.isEmpty() && creditAt(now) > bounds.least(), now);
                 } else if (failure == Failure.OVERLOADED) {
                     line.noteRefused(now);
+                } else if (failure == Failure.OVER_QUOTA) {
+                    leftOut.add(endedBytes, 0, now);
                 }
                 long millis = failure == Failure.OVERLOADED ? refusalMillis(line, now) : withheldMillis;
                 if (millis > 0) {

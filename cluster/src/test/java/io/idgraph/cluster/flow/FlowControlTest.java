@@ -212,6 +212,20 @@ class FlowControlTest {
     }
 
     @Test
+    void norDoTheyWaitForTheCreditThatItsEventsHoldWhileTheyAreRead() {
+        model.requestsPerSecond = 100;
+        model.readMillis = 25;
+        Arrays.fill(model.delayMillis, 1, SHARDS, 280);
+        model.offer(60, 5).run(5);
+        model.offer(COLLECTOR, 300, 15, () -> eventsWith(0, EVENTS - 10 * (TENANTS - 1)));
+        model.offer(COLLECTOR, 300, 15, () -> eventsWith(0, EVENTS)).run(5);
+        Counts flood = model.run(10);
+        assertThat(flood.refused).isZero();
+        assertThat(flood.longestAtDoor(COLLECTOR)).isLessThan(100);
+        assertThat(flood.longestInCluster).isLessThan(700);
+    }
+
+    @Test
     void onItsOwnPathItWaitsAndItsNeighboursDoNot() {
         model.offer(25, 3).run(3);
         model.offer(ownPathOf(0), 200, 12, () -> eventsWith(0, EVENTS));

@@ -39,6 +39,9 @@ final class FlowModel {
     /** What the cluster can save, in requests of {@link #EVENTS}. */
     double requestsPerSecond = 50;
 
+    /** From the door until a request's tenants are known. */
+    long readMillis = 1;
+
     /** So many shards, from the first, refuse every part that they are sent. */
     int fullShards;
 
@@ -147,7 +150,7 @@ final class FlowModel {
         var _ = door.enter(sender, bytes, TIME_LIMIT_MILLIS / 2).whenComplete((ticket, late) -> {
             counts.longestAtDoor.merge(sender.account(), now - arrivedAt, Math::max);
             if (late == null) {
-                after(1, () -> send(sender, ticket, events, attempt));
+                after(readMillis, () -> send(sender, ticket, events, attempt));
             } else {
                 counts.refused++;
             }
