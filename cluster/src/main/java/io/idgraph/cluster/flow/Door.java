@@ -171,10 +171,11 @@ public final class Door {
     }
 
     private long creditAt(long now) {
-        if (isStarved) {
-            return Math.min(STARVED_BYTES, bounds.least());
-        }
-        return Math.clamp(saved.bytesIn(latency.plus(QUEUE_MILLIS), now), bounds.least(), bounds.most());
+        return Math.clamp(saved.bytesIn(latency.plus(QUEUE_MILLIS), now), leastCredit(), bounds.most());
+    }
+
+    private long leastCredit() {
+        return isStarved ? Math.min(STARVED_BYTES, bounds.least()) : bounds.least();
     }
 
     /** An account with less than an equal share may overdraw, so it never waits for another's flood. */
@@ -188,7 +189,8 @@ public final class Door {
     private boolean hasRoom(long now) {
         long credit = creditAt(now);
         boolean isProbeDue = now - lastAdmittedAt > lateMillis();
-        return requests < REQUESTS_MIN || ((bytesForCluster(now) < credit || isProbeDue) && heldBytes < credit + bounds.most());
+        return requests < REQUESTS_MIN
+                || ((bytesForCluster(now) < credit || isProbeDue) && heldBytes < credit + bounds.most());
     }
 
     /** Part of what is being read will be left out, and must not crowd out what will be saved. */
@@ -454,7 +456,7 @@ public final class Door {
                     line.noteSaved();
                     lastSavedAt = now;
                     saved.add(endedBytes, now - admittedAt, now);
-                    latency.add(now - admittedAt, !ring.isEmpty() && creditAt(now) > bounds.least(), now);
+                    latency.add(now - admittedAt, !ring.isEmpty() && creditAt(now) > leastCredit(), now);
                 } else if (failure == Failure.OVERLOADED) {
                     line.noteRefused(now);
                 } else if (failure == Failure.OVER_QUOTA) {

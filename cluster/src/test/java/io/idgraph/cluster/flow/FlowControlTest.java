@@ -92,7 +92,13 @@ class FlowControlTest {
         Counts starved = model.offer(30, 10).run(10);
         assertThat(starved.savedRequests()).isGreaterThan(90);
         assertThat(starved.longestAtDoor(COLLECTOR)).isLessThan(100);
-        assertThat(starved.longestInCluster).isLessThan(700);
+        assertThat(starved.longestInCluster).isLessThan(1_000);
+
+        model.requestsPerSecond = 100;
+        model.offer(30, 3).run(3);
+        assertThat(model.offer(30, 5).run(5).refused)
+                .as("though it still passes for starved")
+                .isZero();
     }
 
     @Test

@@ -467,7 +467,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         open.request.letGoOfBody();
         application.answered(open.request, response.status().code(), loop.nanoTime() - open.startNanos);
         int status = response.status().code();
-        long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request) : 0;
+        long delay = (status == 429 && !response.asksForRetryAtOnce()) || status == 413
+                ? worker.refusalDelayNanos(open.request)
+                : 0;
         if (delay > 0) {
             open.release(seat);
             channel.eventLoop().schedule(() -> send(open, response), delay, NANOSECONDS);

@@ -59,6 +59,11 @@ public record Response(
         return body.size() + (rest == null ? 0 : rest.heldBytes());
     }
 
+    /** Such a refusal sends its caller to another node, so holding it back would only add to the wait. */
+    boolean asksForRetryAtOnce() {
+        return headers.contains("retry-after: 0\r\n");
+    }
+
     /** For an answer that will not be sent. */
     public void discard() {
         if (rest != null) {

@@ -10,6 +10,7 @@ final class Healthy implements NodeHealth {
     volatile boolean isClockInDoubt;
     volatile boolean isClockUnconfirmed;
     volatile boolean isRecovering;
+    volatile boolean isStarved;
 
     @Override
     public String whyNotReady() {
@@ -19,6 +20,11 @@ final class Healthy implements NodeHealth {
     @Override
     public boolean isRecovering() {
         return isRecovering;
+    }
+
+    @Override
+    public boolean isStarved() {
+        return isStarved;
     }
 
     @Override

@@ -66,6 +66,17 @@ class WriteAdmissionTest {
         full.forEach(Door.Ticket::close);
     }
 
+    @Test
+    void aStarvedNodeAsksThatItBeSentElsewhereAtOnce() {
+        node.health.isStarved = true;
+        List<Door.Ticket> full = fill();
+        TestClient.Reply reply = node.client("key").send("POST", SHARED, BodyPublishers.ofString(LARGE));
+        full.forEach(Door.Ticket::close);
+
+        assertThat(reply.body()).contains("overloaded", "short of CPU");
+        assertThat(reply.headers().firstValue("retry-after")).contains("0");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"unlink", "block", "erase"})
     void aSmallRetractionGoesFirst(String op) throws IOException {
