@@ -21,6 +21,8 @@ class PlantedReadBugsTest {
                         ReadBarrierTest.class,
                         LookupTest.class,
                         CallStormTest.class,
+                        EpochMessagesTest.class,
+                        OverlappingDeliveriesTest.class,
                         HopelessWritesTest.class))
                 .isInstanceOf(AssertionError.class);
     }

@@ -87,7 +87,7 @@ public record Drafting(LeaderContext context) {
         return InquiryRunner.run(
                 new EpochPlanner(new Keys(tenant.seed()), view.placement(), batches),
                 hasTime
-                        ? context.questions().forDraftWithTime(tenant.id(), view, context.deadline(), context.loop())
-                        : context.questions().forDraft(tenant.id(), view, context.deadline()));
+                        ? context.questions().forPlannerWithTime(tenant.id(), view, context.deadline(), context.loop())
+                        : context.questions().forPlanner(tenant.id(), view, context.deadline()));
     }
 }

@@ -15,7 +15,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the replica that answers a draft's question. Any will do, since each waits for the epoch named. Another loop of
+ * Chooses the replica that answers a planner's question about a spread tenant. Any will do, since each waits for the epoch named. Another loop of
  * this machine costs no packet. Next comes the leader, which is the first to have that epoch.
  */
 public final class DraftSources {
@@ -41,6 +41,10 @@ public final class DraftSources {
                 inOrder(shard),
                 node -> calls.call(node, Method.PLAN_EPOCH, request, deadline - loop.millis()),
                 () -> groups.toLeader(shard, Method.PLAN_EPOCH, request, deadline));
+    }
+
+    CompletableFuture<ByteReader> askHere(ByteWriter request, long deadline) {
+        return calls.call(calls.localNode(), Method.PLAN_EPOCH, request, deadline - loop.millis());
     }
 
     private List<String> inOrder(int shard) {

@@ -24,7 +24,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -93,41 +92,21 @@ public final class SliceQuestions {
         };
     }
 
-    /**
-     * Asks leaders, unless the question costs less to answer here than to send. A whole tenant changes without epochs, so
-     * nothing would show that a follower is behind with it.
-     */
+    /** Asks other loops, unless the question costs less to answer here than to send. */
     public Asker forPlanner(int tenant, View view, long deadline) {
-        return forPlanner(
-                tenant,
-                view,
-                localQuestionBytes,
-                (shard, request) -> groups.toLeader(shard, Method.PLAN_EPOCH, request, deadline));
-    }
-
-    /** For the events of a tenant that is spread, about which any replica can be asked. */
-    public Asker forDraft(int tenant, View view, long deadline) {
-        return forDraft(tenant, view, deadline, localQuestionBytes);
+        return forPlanner(tenant, view, deadline, localQuestionBytes);
     }
 
     /** The same for a node whose loop is not what limits the tenant. It answers larger questions too, each as a task. */
-    public Asker forDraftWithTime(int tenant, View view, long deadline, Executor loop) {
+    public Asker forPlannerWithTime(int tenant, View view, long deadline, Executor loop) {
         long bytesMax = (long) LOCAL_QUESTIONS_PER_TASK * localQuestionBytes;
-        Asker asker = forDraft(tenant, view, deadline, bytesMax);
+        Asker asker = forPlanner(tenant, view, deadline, bytesMax);
         return (shard, question) -> question.length > localQuestionBytes && shards.replicaIfAny(shard) != null
                 ? CompletableFuture.completedFuture(question).thenComposeAsync(_ -> asker.ask(shard, question), loop)
                 : asker.ask(shard, question);
     }
 
-    private Asker forDraft(int tenant, View view, long deadline, long localBytesMax) {
-        return forPlanner(tenant, view, localBytesMax, (shard, request) -> sources.ask(shard, request, deadline));
-    }
-
-    private Asker forPlanner(
-            int tenant,
-            View view,
-            long localBytesMax,
-            BiFunction<Integer, ByteWriter, CompletableFuture<ByteReader>> elsewhere) {
+    private Asker forPlanner(int tenant, View view, long deadline, long localBytesMax) {
         return (shard, question) -> {
             var address = new Address(shard, tenant);
             TenantReplica here = question.length <= localBytesMax ? idleHere(address) : null;
@@ -135,8 +114,17 @@ public final class SliceQuestions {
                 return CompletableFuture.completedFuture(plan(here.slice(), question));
             }
             var request = address.request().varint(view.epochOf(shard)).blob(question);
-            return elsewhere.apply(shard, request).thenApply(Answer::read);
+            return (isWholeHere(address) ? sources.askHere(request, deadline) : sources.ask(shard, request, deadline))
+                    .thenApply(Answer::read);
         };
+    }
+
+    /** Such a slice changes without epochs, so only the replica that gave the view is sure to have all of it. */
+    private boolean isWholeHere(Address address) {
+        Shard shard = shards.replicaIfAny(address.shard());
+        TenantReplica tenant = shard == null ? null : shard.tenantInAnyState(address.tenant());
+        HomeReplica home = tenant == null ? null : tenant.ownership().active();
+        return home != null && home.isWhole();
     }
 
     /**
