@@ -119,6 +119,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // Picocli would load SQL's classes, and search every jar for Groovy's.
+        System.setProperty("picocli.converters.excludes", "java\\.sql\\..*");
+        System.setProperty("picocli.disable.closures", "true");
         // Not System.out, which would hide a closed pipe or a full disk from checkError.
         PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
         PrintWriter err = new PrintWriter(System.err, true, UTF_8);

@@ -85,10 +85,12 @@ public final class EventJson {
     /** Whether any of the events may be other than a link. It errs only towards yes, and costs less than parsing. */
     static boolean mayHaveDecisions(byte[] events) {
         String text = new String(events, ISO_8859_1);
-        for (int at = 1; at < events.length; at++) {
+        for (int at = 1; at < events.length - 1; at++) {
             boolean mayBegin = events[at - 1] == '"'
                     && switch (events[at]) {
-                        case 'u', 'r', 'h', 'b', 'e' -> true;
+                        case 'u' -> events[at + 1] == 'n';
+                        case 'e' -> events[at + 1] == 'r';
+                        case 'r', 'h', 'b' -> true;
                         default -> false;
                     };
             if (mayBegin && beginsDecision(text, at)) {
@@ -131,7 +133,7 @@ public final class EventJson {
 
     /** A writer refuses anything else, as {@link #MALFORMED}. */
     public static boolean isOneObject(byte[] json) {
-        return Json.isOneObject(json, PARSERS) || Json.isOneObject(structureOf(json), PARSERS);
+        return UsualJson.isOneObject(json) || Json.isOneObject(json, PARSERS) || Json.isOneObject(structureOf(json), PARSERS);
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.idgraph.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -26,6 +28,9 @@ final class Json {
             .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
             .build();
 
+    private static final JsonFactory WITHOUT_NAMES =
+            PARSERS.rebuild().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+
     static final ObjectMapper MAPPER = JsonMapper.builder(PARSERS)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -49,6 +54,15 @@ final class Json {
     static <T> T read(byte[] json, Class<T> type) {
         try {
             return MAPPER.readValue(json, type);
+        } catch (IOException e) {
+            throw IdgraphException.unreadable(e);
+        }
+    }
+
+    /** For a long answer whose field names seldom repeat. The parser's table of names would cost as much as all the rest. */
+    static <T> T readWithManyNames(byte[] json, Class<T> type) {
+        try (JsonParser parser = WITHOUT_NAMES.createParser(new String(json, UTF_8))) {
+            return MAPPER.readValue(parser, type);
         } catch (IOException e) {
             throw IdgraphException.unreadable(e);
         }

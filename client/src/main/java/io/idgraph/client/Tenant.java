@@ -422,6 +422,11 @@ public final class Tenant {
         return call(request, JsonNode.class);
     }
 
+    /** The same, with the answer as it came, in UTF-8. It does not raise {@link #position}. */
+    public byte[] callUnparsed(Request request) {
+        return decide(request);
+    }
+
     /** The highest position this client has seen. Another client that observes it reads nothing older. */
     public long position() {
         return session.position();

@@ -11,7 +11,7 @@ abstract class OneCall extends TenantScoped {
 
     @Override
     public Integer call() throws IOException {
-        terminal.show(tenant().call(request()));
+        terminal.show(tenant().callUnparsed(request()));
         return Exit.OK;
     }
 }

@@ -1,7 +1,13 @@
 package io.idgraph.cli.terminal;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,6 +36,20 @@ public final class Terminal {
 
     public void show(JsonNode answer) {
         out().println(answer.toPrettyString());
+    }
+
+    /** The same without Jackson's data binding, which takes longer to load than a lookup takes. */
+    public void show(byte[] answer) throws IOException {
+        var json = new JsonFactory();
+        var text = new StringWriter();
+        try (JsonParser in = json.createParser(answer);
+                JsonGenerator pretty = json.createGenerator(text).useDefaultPrettyPrinter()) {
+            in.nextToken();
+            pretty.copyCurrentStructure(in);
+        } catch (JsonProcessingException e) {
+            throw new IOException("the answer is cut short or is not idgraph's", e);
+        }
+        out().println(text);
     }
 
     /** Identifiers are other people's text, and must not be able to steer the terminal. */

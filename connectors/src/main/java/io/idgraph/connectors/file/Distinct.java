@@ -1,5 +1,6 @@
 package io.idgraph.connectors.file;
 
+import io.idgraph.wire.LittleEndian;
 import java.util.Arrays;
 
 /** Counts different hashes: exactly while they are few, and then by how close the lowest lie. */
@@ -13,6 +14,14 @@ final class Distinct {
         long hash = 0;
         for (int i = 0; i < text.length(); i++) {
             hash = (hash ^ (hash >>> 29) ^ text.charAt(i)) * 0x9E3779B97F4A7C15L;
+        }
+        return mix(hash);
+    }
+
+    static long hash(byte[] bytes) {
+        long hash = bytes.length;
+        for (int i = 0; i < bytes.length; i += Long.BYTES) {
+            hash = (hash ^ (hash >>> 29) ^ LittleEndian.getPadded(bytes, i)) * 0x9E3779B97F4A7C15L;
         }
         return mix(hash);
     }

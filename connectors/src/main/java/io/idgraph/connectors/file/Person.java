@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,38 @@ public final class Person {
 
     private static final IdType PHONE = IdType.of("phone");
 
-    /** @param text as {@code type:value} */
-    record LinkedId(IdType of, String text, long hash) {
+    /** Most are only ever hashed, so the text is unpacked when it is first asked for. */
+    static final class LinkedId {
+        private final IdType of;
+        private final long hash;
+        private final byte[] packed;
+        private @Nullable String text;
+
+        LinkedId(IdType of, byte[] packed) {
+            this.of = of;
+            this.packed = packed;
+            hash = Distinct.hash(packed);
+        }
+
+        /** @param text as {@code type:value} */
         LinkedId(IdType of, String text) {
-            this(of, text, Distinct.hash(text));
+            this(of, text.getBytes(UTF_8));
+            this.text = text;
+        }
+
+        IdType of() {
+            return of;
+        }
+
+        long hash() {
+            return hash;
+        }
+
+        String text() {
+            if (text == null) {
+                text = PackedIdentifier.text(packed, 0);
+            }
+            return text;
         }
 
         String type() {
@@ -26,7 +55,7 @@ public final class Person {
         }
 
         String value() {
-            return text.substring(type().length() + 1);
+            return text().substring(type().length() + 1);
         }
 
         String sort() {
@@ -37,9 +66,14 @@ public final class Person {
             return of.isIssued();
         }
 
+        /** By type, and then by value. */
+        boolean precedes(LinkedId other) {
+            return type().equals(other.type()) ? text().compareTo(other.text()) < 0 : type().compareTo(other.type()) < 0;
+        }
+
         @Override
         public boolean equals(Object other) {
-            return other instanceof LinkedId that && hash == that.hash && text.equals(that.text);
+            return other instanceof LinkedId that && hash == that.hash && Arrays.equals(packed, that.packed);
         }
 
         @Override
@@ -83,7 +117,7 @@ public final class Person {
 
     private static void insert(LinkedId id, List<LinkedId> sorted) {
         int place = 0;
-        while (place < sorted.size() && sorted.get(place).text.compareTo(id.text) < 0) {
+        while (place < sorted.size() && sorted.get(place).precedes(id)) {
             place++;
         }
         if (place == sorted.size() || !sorted.get(place).equals(id)) {
@@ -149,6 +183,6 @@ public final class Person {
         if (normaliser.strictLinkFlaw() != null && !type.isDevice()) {
             return null;
         }
-        return new LinkedId(type, PackedIdentifier.text(normaliser.packed(), 0));
+        return new LinkedId(type, Arrays.copyOf(normaliser.packed(), PackedIdentifier.length(normaliser.packed(), 0)));
     }
 }

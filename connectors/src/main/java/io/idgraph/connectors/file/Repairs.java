@@ -10,7 +10,6 @@ import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PhoneScreen;
 import io.idgraph.graph.identifier.Wrappings;
 import java.text.Normalizer;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -45,9 +44,9 @@ final class Repairs {
 
     private static final Pattern MAY_LACK_ZERO = Pattern.compile("[1-9][\\d .-]{6,20}");
 
-    private static final BitSet PLAIN = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_@"
-            .chars()
-            .collect(BitSet::new, BitSet::set, BitSet::or);
+    private static final boolean[] PLAIN = setOf("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_@.");
+    private static final boolean[] PLAIN_PHONE = setOf("0123456789+ ()-");
+    private static final boolean[] HEX = setOf("0123456789abcdef");
     private static final int HEX_DIGITS_OF_SHA256 = 64;
     private static final int LONGEST = 2048;
 
@@ -122,33 +121,38 @@ final class Repairs {
     /** Spares nearly every value the patterns. */
     private static boolean isPlain(String type, String value) {
         if (type.endsWith("_sha256")) {
-            return value.length() == HEX_DIGITS_OF_SHA256 && consistsOf(value, "0123456789abcdef");
+            return value.length() == HEX_DIGITS_OF_SHA256 && consistsOf(value, HEX);
         }
         if (value.endsWith("0000")) {
             return false;
         }
         int innerEnd = value.length() - (type.equals("email") ? 1 : 3);
-        for (int i = 0; i < value.length(); i++) {
-            char c = value.charAt(i);
-            boolean isInnerDot = c == '.' && i < innerEnd;
-            if (!isInnerDot && !PLAIN.get(c)) {
+        for (int i = Math.max(0, innerEnd); i < value.length(); i++) {
+            if (value.charAt(i) == '.') {
                 return false;
             }
         }
-        return true;
+        return consistsOf(value, PLAIN);
     }
 
     private static boolean isPlainPhone(String value) {
-        return consistsOf(value, "0123456789+ ()-");
+        return consistsOf(value, PLAIN_PHONE);
     }
 
-    private static boolean consistsOf(String value, String chars) {
+    private static boolean consistsOf(String value, boolean[] chars) {
         for (int i = 0; i < value.length(); i++) {
-            if (chars.indexOf(value.charAt(i)) < 0) {
+            char c = value.charAt(i);
+            if (c >= chars.length || !chars[c]) {
                 return false;
             }
         }
         return true;
+    }
+
+    private static boolean[] setOf(String chars) {
+        boolean[] set = new boolean[256];
+        chars.chars().forEach(c -> set[c] = true);
+        return set;
     }
 
     private static List<String> addresses(String text) {

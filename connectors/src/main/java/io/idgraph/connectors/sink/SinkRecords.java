@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
     static final String OWNER_KEY = "#owner";
 
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ThreadLocal<ObjectWriter> WRITERS = ThreadLocal.withInitial(ObjectWriter::new);
     private static final String START_OF_KEY = "{\"tenant\":\"";
 
     /** Well within Kafka's usual limit of a megabyte, even if a part has only the longest identifiers. */
@@ -47,9 +49,10 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
         for (Change change : page.changes()) {
             values(tenant, change).forEach(value -> records.add(new ProducerRecord<>(settings.topic(), key, value)));
             if (settings.mapTopic() != null) {
+                Map<String, byte[]> valuesById = new HashMap<>(2);
                 effectOnMap(change, hashes).forEach((identifier, id) -> {
-                    byte[] mapKey = mapKey(tenant, identifier);
-                    records.add(id == null ? tombstone(mapKey) : mapping(mapKey, id, change.position()));
+                    byte[] value = id == null ? null : valuesById.computeIfAbsent(id, _ -> mapValue(id, change.position()));
+                    records.add(new ProducerRecord<>(settings.mapTopic(), mapKey(tenant, identifier), value));
                 });
             }
         }
@@ -87,10 +90,14 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
     }
 
     ProducerRecord<byte[], byte[]> mapping(byte[] mapKey, String profileId, long position) {
-        return new ProducerRecord<>(settings.mapTopic(), mapKey, object(json -> {
+        return new ProducerRecord<>(settings.mapTopic(), mapKey, mapValue(profileId, position));
+    }
+
+    private static byte[] mapValue(String profileId, long position) {
+        return object(json -> {
             json.writeStringField("profile_id", profileId);
             json.writeNumberField("position", position);
-        }));
+        });
     }
 
     ProducerRecord<byte[], byte[]> tombstone(byte[] mapKey) {
@@ -221,14 +228,29 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
     }
 
     private static byte[] object(Fields fields) {
-        var bytes = new ByteArrayOutputStream(192);
-        try (JsonGenerator json = JSON.createGenerator(bytes)) {
-            json.writeStartObject();
-            fields.write(json);
-            json.writeEndObject();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        return WRITERS.get().write(fields);
+    }
+
+    /** To make a generator costs more than to write a record with it. */
+    private static final class ObjectWriter {
+        private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        private @Nullable JsonGenerator idle;
+
+        byte[] write(Fields fields) {
+            try {
+                JsonGenerator json = idle != null ? idle : JSON.createGenerator(bytes).setRootValueSeparator(null);
+                // One that fails is left in the middle of an object.
+                idle = null;
+                bytes.reset();
+                json.writeStartObject();
+                fields.write(json);
+                json.writeEndObject();
+                json.flush();
+                idle = json;
+                return bytes.toByteArray();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
-        return bytes.toByteArray();
     }
 }
