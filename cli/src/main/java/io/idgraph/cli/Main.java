@@ -125,7 +125,13 @@ public final class Main {
         // Not System.out, which would hide a closed pipe or a full disk from checkError.
         PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
         PrintWriter err = new PrintWriter(System.err, true, UTF_8);
-        System.exit(run(out, err, args));
+        int exitCode = run(out, err, args);
+        // System.exit first searches every jar for a logger, which is a sixth of a lookup's cost.
+        if (exitCode != Exit.OK
+                || Thread.getAllStackTraces().keySet().stream()
+                        .anyMatch(thread -> !thread.isDaemon() && !thread.equals(Thread.currentThread()))) {
+            System.exit(exitCode);
+        }
     }
 
     /** Runs one command and returns its exit code. */

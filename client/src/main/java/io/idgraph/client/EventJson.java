@@ -133,7 +133,9 @@ public final class EventJson {
 
     /** A writer refuses anything else, as {@link #MALFORMED}. */
     public static boolean isOneObject(byte[] json) {
-        return UsualJson.isOneObject(json) || Json.isOneObject(json, PARSERS) || Json.isOneObject(structureOf(json), PARSERS);
+        return UsualJson.isOneObject(json)
+                || Json.isOneObject(json, PARSERS)
+                || Json.isOneObject(structureOf(json), PARSERS);
     }
 
     /**

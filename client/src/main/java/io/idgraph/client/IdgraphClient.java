@@ -78,7 +78,8 @@ public final class IdgraphClient {
      * @param limit about how many changes a page may have
      */
     public ChangePages changes(Map<String, String> after, int limit, Duration wait) {
-        ChangePages found = Json.readWithManyNames(caller.call(ChangePages.request(after, limit, wait)), ChangePages.Answer.class)
+        ChangePages found = Json.readWithManyNames(
+                        caller.call(ChangePages.request(after, limit, wait)), ChangePages.Answer.class)
                 .sorted();
         found.pages().forEach((name, page) -> {
             if (!page.changes().isEmpty()) {

@@ -28,8 +28,9 @@ final class Json {
             .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
             .build();
 
-    private static final JsonFactory WITHOUT_NAMES =
-            PARSERS.rebuild().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+    private static final JsonFactory WITHOUT_NAMES = PARSERS.rebuild()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build();
 
     static final ObjectMapper MAPPER = JsonMapper.builder(PARSERS)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -110,7 +110,12 @@ public final class TrainCommand implements Callable<Integer> {
         cluster.client().tenant("import").put(Map.of());
         List<String> lines = new ArrayList<>(List.of("user_id,email,anonymous_id,ts"));
         for (int i = 0; i < IMPORTED_ROWS; i++) {
-            lines.add(String.format(Locale.ROOT, "u%1$d,u%1$d@example.com,c%2$d,%3$s", i / 2, i, Instant.ofEpochSecond(1_700_000_000L + i)));
+            lines.add(String.format(
+                    Locale.ROOT,
+                    "u%1$d,u%1$d@example.com,c%2$d,%3$s",
+                    i / 2,
+                    i,
+                    Instant.ofEpochSecond(1_700_000_000L + i)));
         }
         Path file = Files.write(cluster.directory().resolve("rows.csv"), lines);
         List<String> load = List.of("import", "--dir=" + cluster.directory(), "--tenant=import", file.toString());

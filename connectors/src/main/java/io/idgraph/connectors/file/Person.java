@@ -68,7 +68,9 @@ public final class Person {
 
         /** By type, and then by value. */
         boolean precedes(LinkedId other) {
-            return type().equals(other.type()) ? text().compareTo(other.text()) < 0 : type().compareTo(other.type()) < 0;
+            return type().equals(other.type())
+                    ? text().compareTo(other.text()) < 0
+                    : type().compareTo(other.type()) < 0;
         }
 
         @Override

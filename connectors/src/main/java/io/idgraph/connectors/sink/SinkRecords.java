@@ -51,7 +51,8 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
             if (settings.mapTopic() != null) {
                 Map<String, byte[]> valuesById = new HashMap<>(2);
                 effectOnMap(change, hashes).forEach((identifier, id) -> {
-                    byte[] value = id == null ? null : valuesById.computeIfAbsent(id, _ -> mapValue(id, change.position()));
+                    byte[] value =
+                            id == null ? null : valuesById.computeIfAbsent(id, _ -> mapValue(id, change.position()));
                     records.add(new ProducerRecord<>(settings.mapTopic(), mapKey(tenant, identifier), value));
                 });
             }
@@ -238,7 +239,8 @@ record SinkRecords(SinkSettings settings, String idOfMap) {
 
         byte[] write(Fields fields) {
             try {
-                JsonGenerator json = idle != null ? idle : JSON.createGenerator(bytes).setRootValueSeparator(null);
+                JsonGenerator json =
+                        idle != null ? idle : JSON.createGenerator(bytes).setRootValueSeparator(null);
                 // One that fails is left in the middle of an object.
                 idle = null;
                 bytes.reset();
