@@ -25,6 +25,10 @@ def test_stats_count_types_sizes_and_held_pairs(shop: Tenant) -> None:
     assert shop.stats() == Stats(results[-1].position, {"cookie": 1, "login": 2}, {1: 1, 2: 1}, {"type_limit": 1})
 
 
+def test_activity_has_each_node(client: Client) -> None:
+    assert all(node["limit_bytes"] > 0 for node in client.activity()["nodes"].values())
+
+
 def test_link_unlink_and_erase_show_in_lookups_and_changes(shop: Tenant) -> None:
     shop.send(
         [link("login:ada", "cookie:c1"), Event.link("login:ada", "cookie:c2", ts=datetime(2026, 1, 1, tzinfo=UTC))]

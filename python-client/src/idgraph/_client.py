@@ -129,6 +129,10 @@ class Client:
         query: Query = {"tenant": tenant, "from": start, "to": end, "cursor": cursor}
         return msgspec.convert(self.call("GET", "/v1/audit", query=query), AuditPage)
 
+    def activity(self) -> dict[str, Any]:
+        """What each node has done since it began, as JSON. It needs a `metrics` key or the cluster's admin key."""
+        return msgspec.convert(self.call("GET", "/v1/cluster/activity"), dict[str, Any])
+
     def refresh_routes(self) -> None:
         """Fetches the routes now. The client does so in the background every 5 seconds while it is in use."""
         self._caller.router.use(self._caller.call(Call(ROUTES)).value)

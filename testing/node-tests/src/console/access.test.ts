@@ -77,6 +77,8 @@ test("the cluster's admin deletes a tenant by typing its name", async (context) 
   await tab.enter("Its name, to confirm", "staying");
   await tab.sees("That is not this tenant's name");
   await Promise.all([tab.page.waitForEvent("load"), tab.enter("Its name, to confirm", "leaving")]);
+  await tab.sees("The tenant has been deleted");
+  await tab.open("Overview");
   await tab.sees("Busiest hubs");
   assert.doesNotMatch(await tab.page.content(), /leaving/);
   assert.match(await tab.page.content(), /staying/);

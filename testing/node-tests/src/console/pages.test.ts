@@ -1,6 +1,7 @@
 // What the pages claim, how their forms read text, and where the keyboard's focus stays.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -240,4 +241,32 @@ test("the Cluster page says whether the cluster is backed up", { timeout: 120_00
 
   await cluster.call(0, "DELETE", "/v1/backup");
   await tab.sees("Not backed up");
+});
+
+test("an address is offered from a chat's link, a row of a table, a sentence without spaces or its hash", async (context) => {
+  const ada = "email:ada@example.com";
+  const { tab } = await withLinks(context, "read", [[ada]], { hashed_emails: true });
+  for (const text of [
+    "Login: ada@example.com",
+    "Ada|ada@example.com|VIP",
+    "メールはada@example.comです",
+    "我的邮箱是ada@example.com，谢谢",
+    createHash("sha256").update("ada@example.com").digest("hex"),
+  ]) {
+    await tab.lookUpAndFollow(text, ada);
+    assert.deepEqual(await tab.drawn(), [ada], text);
+  }
+  await tab.lookUp("<mailto:ada@example.com|ada@example.com>");
+  await tab.page.getByRole("main").getByText(ada).first().waitFor();
+});
+
+test("a value of wide characters fits its box, or is cut with an ellipsis", async (context) => {
+  const { tab } = await withLinks(context, "read", [[`login:${"漢".repeat(10)}`, `cookie:${"字".repeat(12)}`]]);
+  await tab.lookUp(`login:${"漢".repeat(10)}`);
+  const values = tab.page.locator(".vertex text:last-child");
+  assert.deepEqual(await values.allTextContents(), ["漢".repeat(10), "字字字字字…字字字字字"]);
+  // Not measured, since a machine may have no font for them. Each is as wide as the font is high.
+  for (const box of await tab.page.locator(".vertex > rect").all()) {
+    assert.ok(Number(await box.getAttribute("width")) > 11 * 13);
+  }
 });

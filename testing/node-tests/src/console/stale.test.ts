@@ -218,3 +218,45 @@ test("a deletion names the nodes that may still serve the tenant", async (contex
   await Promise.all([tab.page.waitForEvent("load"), tab.enter("Its name, to confirm", "half-gone")]);
   await tab.sees("b, c did not confirm it");
 });
+
+test("after a deletion the page names that tenant, and shows no other", async (context) => {
+  await cluster.newTenant("a-neighbour");
+  await cluster.newTenant("doomed");
+  const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
+  await tab.sees("Busiest hubs");
+  await tab.navigate(() => tab.page.goto(`${cluster.url(0)}/console/#overview?tenant=doomed`));
+  await Promise.all([tab.page.waitForEvent("load"), tab.enter("Its name, to confirm", "doomed")]);
+  await tab.sees("The tenant has been deleted");
+  assert.match(await tab.page.getByRole("main").innerText(), /^Deletion\s+Refresh\s+[^\n]+\s+It was doomed\.$/);
+});
+
+test("each question before an erasure says who goes, and the second keeps the suppression", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA);
+  // Links leave out such a value.
+  await send(tenant, event("release", "login:<b>bob</b>", "email:bob@example.com"));
+  await send(tenant, event("release", "login:ada", "login:<b>bob</b>"));
+  await tab.lookUp("cookie:c1");
+  await tab.confirm("Erase and suppress cookie:c1");
+  await tab.page.getByRole("button", { name: "Erase them all cookie:c1" }).click();
+  const questions = await tab.page.getByRole("dialog").allInnerTexts();
+  assert.equal(questions.length, 2);
+  for (const question of questions) {
+    assert.match(question, /6 identifiers, with 2 logins and 2 emails.*logins and emails, are dropped/s);
+    for (const member of ["login:ada", "login:<b>bob</b>", "email:ada@example.com", "email:bob@example.com"]) {
+      assert.ok(question.includes(member), member);
+    }
+  }
+});
+
+test("an erasure that worked leaves no error, and its identifier is not said to be unseen", async (context) => {
+  const { tab } = await withLinks(context, "admin", ADA);
+  await tab.lookUp("login:ada");
+  await tab.navigate(() => tab.act("Erase login:ada"));
+  assert.match(await tab.page.getByRole("status").innerText(), /login:ada is erased/);
+  assert.equal(await tab.page.getByRole("alert").count(), 0);
+
+  await tab.open("Blocked");
+  await tab.enter("Identifier to block", "login:ada");
+  await tab.page.getByRole("dialog").waitFor();
+  assert.match(await answer(tab, "Block"), /^Blocked, but it has no profile.*unless it was erased/s);
+});

@@ -1,7 +1,7 @@
 import { reload } from "./address.js";
 import { leavesDoubt } from "./api.js";
 import { html, setChildren } from "./dom.js";
-import { Erasure } from "./erasure.js";
+import { Erasure, extentOfErasure } from "./erasure.js";
 import { outcomeOf } from "./outcomes.js";
 import { leftByBlock, needsRejoin, rejoin } from "./rejoin.js";
 import { visible } from "./text.js";
@@ -9,17 +9,17 @@ import { identifierLabel } from "./view.js";
 import { announce, button, failedWriteNotice, hint, notice, row } from "./widgets.js";
 
 /**
- * @import { Hold, Op, Profile } from "./api.js"
+ * @import { Hold, LinkedProfile, Op } from "./api.js"
  * @import { Child } from "./dom.js"
  * @import { View } from "./view.js"
- * @typedef {{verb: string, question: string, effect: string}} Wording
+ * @typedef {{verb: string, question: string, effect: string, extent?: Element}} Wording
  * @typedef {{afterwards?: () => void, ts?: number, suppress?: boolean, severalPeople?: boolean,
- *   shown?: Profile}} Options `afterwards` brings the page up to date, and `shown` is what an erasure is to remove
+ *   shown?: LinkedProfile}} Options `afterwards` brings the page up to date, and `shown` is what an erasure is to remove
  */
 
 const REREAD_MS = 1000;
 
-/** @type {Record<Op | "rejoin" | "suppress" | "severalPeople", Wording>} */
+/** @type {Record<Op | "rejoin" | "suppress" | "severalPeople" | "suppressSeveral", Wording>} */
 const ACTIONS = {
   unlink: {
     verb: "Retract",
@@ -64,6 +64,12 @@ const ACTIONS = {
     question: "Erase what may be several people?",
     effect: "Everybody in the profile goes. This cannot be undone.",
   },
+  suppressSeveral: {
+    verb: "Erase them all",
+    question: "Erase what may be several people, and keep them all out?",
+    effect:
+      "Everybody in the profile goes, and this cannot be undone. Later links to this identifier, and to all their logins and emails, are dropped.",
+  },
   unsuppress: {
     verb: "Unsuppress",
     question: "Let this identifier be linked again?",
@@ -89,7 +95,10 @@ export function actionButton(view, op, identifiers, options) {
 
 /** @param {Op} op @param {Options} options */
 function wordingOf(op, { suppress, severalPeople } = {}) {
-  return severalPeople ? ACTIONS.severalPeople : ACTIONS[suppress ? "suppress" : op];
+  if (severalPeople) {
+    return suppress ? ACTIONS.suppressSeveral : ACTIONS.severalPeople;
+  }
+  return ACTIONS[suppress ? "suppress" : op];
 }
 
 /** @param {View} view @param {string} identifier */
@@ -119,7 +128,8 @@ function adminButton(view, { verb }, identifiers, onClick) {
 export function confirmAction(view, op, identifiers, options = {}) {
   const { afterwards = reload, ts, suppress, severalPeople, shown } = options;
   const erasure = shown && new Erasure(view.tenant, shown);
-  const dialog = ask(view, wordingOf(op, options), identifiers, afterwards, async (id) => {
+  const wording = { ...wordingOf(op, options), extent: shown && extentOfErasure(shown, identifiers) };
+  const dialog = ask(view, wording, identifiers, afterwards, async (id) => {
     const event = { op, id, identifiers, ts, suppress, if_one_person: op === "erase" ? !severalPeople : undefined };
     const result = erasure ? await erasure.send(event) : (await view.tenant.send([event]))[0];
     if (result.reason === "several_people") {
@@ -183,7 +193,7 @@ async function keptCurrent(read) {
  * @param {(eventId: string) => Promise<Child[]>} act
  * @returns {HTMLDialogElement}
  */
-function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
+function ask(view, { verb, question, effect, extent }, identifiers, afterwards, act) {
   // One ID for all attempts, so that sending again after a lost answer cannot act twice.
   const eventId = `console-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
   const outcome = html("div", { class: "stack" });
@@ -194,6 +204,7 @@ function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
     { "aria-label": question },
     html("h2", {}, question),
     html("ul", {}, ...identifiers.map((identifier) => html("li", {}, identifierLabel(identifier)))),
+    extent,
     hint(`In the tenant ${view.tenant.name}. ${effect}`),
     outcome,
     html("div", { class: "row buttons" }, close, confirm),

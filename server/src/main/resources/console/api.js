@@ -13,12 +13,20 @@
  * @typedef {{status: string, position?: number, held?: HeldPair[], reason?: string, message?: string, removed?: number,
  *   held_partners?: string[], suppressed?: string[]}} Result The console itself adds `suppressed`
  * @typedef {{state: "on" | "read_only" | "off", url: string | null, keys_archived: boolean,
- *   tenants: {tenant: string, archived_to: number | null, error: string | null}[]}} Backups
+ *   tenants: {tenant: string, position: number | null, archived_to: number | null, snapshot_at: number | null,
+ *   error: string | null}[]}} Backups
+ * @typedef {{answered: number, overloaded: number, unavailable: number, within_ms: Record<string, number>}} Requests
+ * @typedef {{uptime_ms: number, events_saved: number, events_refused: number, events_handed_back: number,
+ *   bytes: number, limit_bytes: number, replicas: number, leaderless_replicas: number, writes: Requests,
+ *   lookups: Requests}} NodeActivity
+ * @typedef {{nodes: Record<string, NodeActivity>, missing_nodes: string[]}} Activity
+ * @typedef {{as_of: number} &
+ *   Record<"identifiers_by_type" | "profiles_by_size" | "held_by_reason", Record<string, number>>} Stats
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
  * @typedef {{leader: string | null, replicas: string[]}} Group
  * @typedef {Group & {id: number, bytes: number}} Shard
  * @typedef {{node: string, kind: string, message: string}} Problem
- * @typedef {{nodes: ClusterNode[], shards: Shard[], problems: Problem[], control: Group}} Cluster
+ * @typedef {{level: number, nodes: ClusterNode[], shards: Shard[], problems: Problem[], control: Group}} Cluster
  * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
  *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
  *   confirm_emails: boolean, hashed_emails: boolean, weak_joins: string, notices: {message: string}[],
@@ -76,6 +84,11 @@ export class Api {
   /** @returns {Promise<Cluster>} */
   cluster() {
     return this.call("/v1/cluster");
+  }
+
+  /** @returns {Promise<Activity>} */
+  activity() {
+    return this.call("/v1/cluster/activity");
   }
 
   /** @returns {Promise<Backups>} */
@@ -249,6 +262,11 @@ export class TenantApi {
   /** @returns {Promise<{largest_profiles: {profile_id: string, size: number}[], busiest_hubs: Hub[]}>} */
   hotspots() {
     return this.#get("hotspots");
+  }
+
+  /** @param {number} atLeast @returns {Promise<Stats>} */
+  stats(atLeast) {
+    return this.#get("stats", { at_least: String(atLeast) });
   }
 
   /** @returns {Promise<{refusals: Refusal[]}>} */

@@ -1,10 +1,11 @@
+import { ActivityCards } from "./activity-cards.js";
 import { html, setChildren } from "./dom.js";
 import { table } from "./tables.js";
 import { count, mebibytes, number, time } from "./text.js";
 import { announce, badge, card, errorNotice, facts, hint, notice, row } from "./widgets.js";
 
 /**
- * @import { Backups, Cluster, Group, Shard } from "./api.js"
+ * @import { Activity, Backups, Cluster, Group, Problem, Shard } from "./api.js"
  * @import { View } from "./view.js"
  * @import { Tone } from "./widgets.js"
  */
@@ -12,6 +13,7 @@ import { announce, badge, card, errorNotice, facts, hint, notice, row } from "./
 const REFRESH_MS = 2000;
 const BACKUPS_REFRESH_MS = 5000;
 const MOST_TENANTS_LISTED = 3;
+const MOST_NAMES_LISTED = 8;
 const LATE_MS = 3000;
 const MOST_SHARDS_LISTED = 200;
 
@@ -25,7 +27,14 @@ export async function clusterPage(view) {
   }
   const verdict = html("div", {}, hint("Loading…"));
   const backups = html("div");
+  const archive = html("div");
+  const figures = html("div");
+  const plots = new ActivityCards(view.left);
   const details = html("div", { class: "stack" });
+  /** @type {Activity | undefined} */
+  let activity;
+  /** @type {number | undefined} */
+  let level;
 
   async function refresh() {
     if (view.left.aborted) {
@@ -36,28 +45,43 @@ export async function clusterPage(view) {
     }, LATE_MS);
     try {
       const cluster = await view.session.api.cluster();
-      announce(verdict, judge(cluster));
-      setChildren(details, summary(cluster), nodes(cluster), shards(cluster), hint(`Read at ${time(Date.now())} UTC.`));
+      level = cluster.level;
+      announce(verdict, judge(cluster, activity));
+      setChildren(figures, summary(cluster));
+      setChildren(details, nodes(cluster), shards(cluster), hint(`Read at ${time(Date.now())} UTC.`));
     } catch (error) {
       announce(verdict, errorNotice(error));
+      setChildren(figures);
       setChildren(details);
     }
     clearTimeout(late);
     setTimeout(refresh, REFRESH_MS);
   }
 
+  /** Apart from the rest, since it needs no control group. */
+  async function refreshActivity() {
+    activity = await view.session.api.activity().catch(() => undefined);
+    if (!view.left.aborted) {
+      plots.add(activity, level);
+      setTimeout(refreshActivity, REFRESH_MS);
+    }
+  }
+
   /** Apart from the rest, since it waits for the control group and every shard. */
   async function refreshBackups() {
     if (!view.left.aborted) {
       const unknown = () => notice("warning", "The state of backups is unknown", "The cluster did not tell it.");
-      announce(backups, await view.session.api.backups().then(judgeBackups, unknown));
+      const status = await view.session.api.backups().catch(() => undefined);
+      announce(backups, status ? judgeBackups(status) : unknown());
+      setChildren(archive, status?.state === "on" && backupFacts(status));
       setTimeout(refreshBackups, BACKUPS_REFRESH_MS);
     }
   }
 
   void refresh();
+  void refreshActivity();
   void refreshBackups();
-  return [verdict, backups, details];
+  return [verdict, backups, figures, plots.element, archive, details];
 }
 
 /** @param {Backups} backups */
@@ -79,20 +103,70 @@ function judgeBackups({ state, url, keys_archived, tenants }) {
   );
 }
 
-/** @param {Cluster} cluster */
-function judge(cluster) {
+/** @param {Backups} backups */
+function backupFacts({ keys_archived, tenants }) {
+  const snapshots = tenants.flatMap(({ snapshot_at }) => snapshot_at ?? []);
+  const unarchived = tenants.map(({ position, archived_to }) =>
+    position === null || archived_to === null ? null : Math.max(0, position - archived_to),
+  );
+  const values = {
+    "Tenants that can be restored": `${number(tenants.filter(({ archived_to }) => archived_to !== null).length)} of ${number(tenants.length)}`,
+    "Log entries not yet archived": unarchived.includes(null)
+      ? "unknown"
+      : number(unarchived.reduce((/** @type {number} */ sum, entries) => sum + (entries ?? 0), 0)),
+    "Oldest of their last snapshots (UTC)":
+      snapshots.length > 0 ? time(snapshots.reduce((a, b) => Math.min(a, b))) : "none yet",
+    "Names and keys": keys_archived ? "archived" : "not yet archived",
+  };
+  return card("Backups", facts(values, "settings"));
+}
+
+/** @param {Cluster} cluster @param {Activity | undefined} activity */
+function judge(cluster, activity) {
   const unwell = cluster.nodes.filter((node) => node.state !== "up").length;
   const leaderless = cluster.shards.filter((shard) => shard.leader === null).length;
   const problems = [
     !knowsLeaders(cluster) && "The control group has no leader, so the state of nodes and shards is unknown.",
     knowsLeaders(cluster) && leaderless > 0 && `No leader for ${count(leaderless, "shard")}.`,
     knowsLeaders(cluster) && unwell > 0 && `Not up: ${unwell} of ${count(cluster.nodes.length, "node")}.`,
-    ...cluster.problems.map(({ node, message }) => `On ${node}: ${message}.`),
+    ...eachOnce(cluster.problems),
   ];
   if (!problems.some(Boolean)) {
     return notice("good", "Healthy", "Every node is up, and every shard has a leader.");
   }
+  // Shards serve without the control group, so then only their replicas can tell.
+  const reached = Object.values(activity?.nodes ?? {}).filter(({ replicas }) => replicas > 0);
+  const servesNothing = knowsLeaders(cluster)
+    ? leaderless > 0 && leaderless === cluster.shards.length
+    : reached.length > 0 && reached.every((node) => node.leaderless_replicas === node.replicas);
+  if (servesNothing) {
+    return notice("bad", "Unavailable", "No shard that this node can reach has a leader.", ...problems);
+  }
   return notice(leaderless > 0 || !knowsLeaders(cluster) ? "bad" : "warning", "Degraded", ...problems);
+}
+
+/** Many nodes report the same problem, and many shards stall for one reason. @param {Problem[]} problems */
+function eachOnce(problems) {
+  /** @type {Map<string, {nodes: Set<string>, groups: Set<string>}>} */
+  const byText = new Map();
+  for (const { node, message } of problems) {
+    const [, group, text = message] = /^(Shard \d+|The control group) serves nothing: (.*)$/s.exec(message) ?? [];
+    const found = byText.get(text) ?? { nodes: new Set(), groups: new Set() };
+    found.nodes.add(node);
+    if (group) {
+      found.groups.add(group.toLowerCase());
+    }
+    byText.set(text, found);
+  }
+  return [...byText].map(([text, { nodes, groups }]) =>
+    groups.size > 0 ? `Nothing is served by ${some([...groups])}: ${text}.` : `On ${some([...nodes])}: ${text}.`,
+  );
+}
+
+/** @param {string[]} names */
+function some(names) {
+  const more = names.length - MOST_NAMES_LISTED;
+  return names.slice(0, MOST_NAMES_LISTED).join(", ") + (more > 0 ? ` and ${number(more)} more` : "");
 }
 
 /** Only a shard's leader reports its size. @param {number} bytes @param {Shard[]} shards those that it counts */

@@ -1,10 +1,31 @@
 import { ApiError } from "./api.js";
+import { html } from "./dom.js";
+import { count, number } from "./text.js";
+import { identifierLabel } from "./view.js";
 
-/** @import { Event, Profile, Result, TenantApi } from "./api.js" */
+/** @import { Event, LinkedProfile, Profile, Result, TenantApi } from "./api.js" */
 
 /** @typedef {{members: string[], heldEnds: string[]}} Before */
 
 const PERSONAL = /^(?:login|email|email_sha256):/;
+
+const MOST_NAMED = 12;
+
+/** Who would go, for the question before an erasure. @param {LinkedProfile} shown @param {string[]} named */
+export function extentOfErasure({ size, links, truncated }, named) {
+  const members = [...new Set([...named, ...links.flatMap(({ pair }) => pair)])];
+  const logins = members.filter((member) => member.startsWith("login:"));
+  const emails = members.filter((member) => PERSONAL.test(member) && !member.startsWith("login:"));
+  const personal = [...logins, ...emails];
+  const among = `${truncated ? "at least " : ""}${count(logins.length, "login")} and ${count(emails.length, "email")}`;
+  return html(
+    "div",
+    { class: "extent" },
+    html("p", {}, `The profile has ${count(size, "identifier")}, with ${among}.`),
+    ...personal.slice(0, MOST_NAMED).map((member) => html("p", {}, identifierLabel(member, 64))),
+    personal.length > MOST_NAMED && html("p", {}, `And ${number(personal.length - MOST_NAMED)} more.`),
+  );
+}
 
 /** The attempts to erase the profile that a page showed, and no other. */
 export class Erasure {

@@ -13,6 +13,7 @@ import { hint } from "./widgets.js";
 const MOST_CHARACTERS = 22;
 /** Of the monospaced font in graph.css. */
 const CHARACTER_WIDTH = 7.9;
+const WIDE = /[\u1100-\u115F\u2E80-\uD7FF\uF900-\uFAFF\uFE30-\uFF60\u{10000}-\u{10FFFF}\p{Emoji_Presentation}]/gu;
 const PADDING = 12;
 const LABEL_SIZE = { width: 114, height: 18 };
 /** Below this the text is too small, so the drawing scrolls instead. */
@@ -63,9 +64,18 @@ export function drawGraph(identifiers, links, addressOf) {
 function newVertex(identifier) {
   const whole = splitIdentifier(visible(identifier));
   const type = shorten(whole.type, MOST_CHARACTERS);
-  const value = shorten(whole.value, MOST_CHARACTERS);
-  const width = Math.max(type.length, value.length, 6) * CHARACTER_WIDTH + 2 * PADDING;
+  let characters = MOST_CHARACTERS;
+  while (characters > 3 && widthOf(shorten(whole.value, characters)) > MOST_CHARACTERS * CHARACTER_WIDTH) {
+    characters--;
+  }
+  const value = shorten(whole.value, characters);
+  const width = Math.max(widthOf(type), widthOf(value), 6 * CHARACTER_WIDTH) + 2 * PADDING;
   return { identifier, type, value, x: 0, y: 0, width, height: 44 };
+}
+
+/** Chinese, Japanese and Korean characters and emoji take up to two columns, even in this font. @param {string} text */
+function widthOf(text) {
+  return ([...text].length + (text.match(WIDE)?.length ?? 0)) * CHARACTER_WIDTH;
 }
 
 /** @param {Box[]} boxes */

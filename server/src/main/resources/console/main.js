@@ -1,7 +1,7 @@
 import { address, currentAddress, go, reload } from "./address.js";
 import { clusterPage } from "./cluster-page.js";
 import { html, setChildren } from "./dom.js";
-import { deletionNotice, overviewPage } from "./overview-page.js";
+import { deletedPage, overviewPage } from "./overview-page.js";
 import { pathPage } from "./path-page.js";
 import { profilePage } from "./profile-page.js";
 import { blockedPage, heldPage, refusalsPage } from "./review-pages.js";
@@ -12,7 +12,8 @@ import { badge, button, form, input, loading, notice, row } from "./widgets.js";
 
 /**
  * @import { Child } from "./dom.js"
- * @typedef {{name: string, title: string, content: (view: View) => Promise<Child[]>, unlisted?: boolean}} Page
+ * @typedef {{name: string, title: string, content: (view: View) => Promise<Child[]>, unlisted?: boolean,
+ *   needsNoTenant?: boolean}} Page
  */
 
 /** @type {[Page, ...Page[]]} */
@@ -23,7 +24,8 @@ const PAGES = [
   { name: "held", title: "Held links", content: heldPage },
   { name: "blocked", title: "Blocked", content: blockedPage },
   { name: "refusals", title: "Refusals", content: refusalsPage },
-  { name: "cluster", title: "Cluster", content: clusterPage },
+  { name: "cluster", title: "Cluster", content: clusterPage, needsNoTenant: true },
+  { name: "deleted", title: "Deletion", content: deletedPage, needsNoTenant: true, unlisted: true },
 ];
 
 const session = await signIn();
@@ -45,7 +47,7 @@ function showPage() {
   const page = PAGES.find((candidate) => candidate.name === name) ?? PAGES[0];
   const view = new View(session, query.get("tenant") || (session.tenants?.[0] ?? ""), query, shown.signal);
   const heading = html("h1", { tabindex: -1 }, page.title);
-  const content = view.tenant.name || page.name === "cluster" ? loading(page.content(view)) : noTenant();
+  const content = view.tenant.name || page.needsNoTenant ? loading(page.content(view)) : noTenant();
 
   document.title = `${page.title} · idgraph`;
   showTenants(view);
@@ -54,7 +56,6 @@ function showPage() {
     main,
     html("div", { class: "row spread" }, heading, button("Refresh", reload)),
     isForeign && foreign(),
-    deletionNotice(),
     content,
   );
   // Arrow keys change the tenant at each press.

@@ -95,7 +95,12 @@ async function blockOutcome(view, op, identifier, saved) {
     }
     return (await view.tenant.spelling(identifier))
       ? notice("good", "Blocked", saved)
-      : notice("warning", "Blocked, but never seen", "No link has named it. Check its type and its spelling.", saved);
+      : notice(
+          "warning",
+          "Blocked, but it has no profile",
+          "Check its type and its spelling, unless it was erased or has expired.",
+          saved,
+        );
   }
   return op === "block"
     ? notice("warning", "Unblocked since", "Another event has lifted this block.", saved)

@@ -1,6 +1,8 @@
 import { actionButton } from "./actions.js";
+import { address } from "./address.js";
 import { leavesDoubt } from "./api.js";
 import { html, setChildren } from "./dom.js";
+import { statsCards } from "./stats-cards.js";
 import { table } from "./tables.js";
 import { count, number, time } from "./text.js";
 import { badge, card, facts, failedWriteNotice, field, form, hint, input, notice, row } from "./widgets.js";
@@ -25,6 +27,7 @@ export async function overviewPage(view) {
       Shards: number(tenant.shards.length),
       Position: String(tenant.position),
     }),
+    statsCards(view, tenant.position),
     html("div", { class: "columns" }, hubs(view, hotspots.busiest_hubs), largest(view, hotspots.largest_profiles)),
     policy(tenant),
     quota(tenant),
@@ -41,14 +44,17 @@ export function quotaNotice({ identifiers, quota: { identifiers: most } }) {
   );
 }
 
-/** Only on the first page after a deletion. */
-export function deletionNotice() {
-  const unconfirmed = sessionStorage.getItem(JUST_DELETED);
-  sessionStorage.removeItem(JUST_DELETED);
+/** A page of its own, since any other would be about another tenant. */
+export async function deletedPage() {
+  /** @type {{name: string, unconfirmed: string[]} | null} */
+  const last = JSON.parse(sessionStorage.getItem(JUST_DELETED) ?? "null");
+  if (last === null) {
+    return [hint("This tab has deleted no tenant.")];
+  }
   const risk =
-    unconfirmed &&
-    `But ${unconfirmed} did not confirm it, and may serve it and accept its keys until reached by a node that knows.`;
-  return unconfirmed !== null && notice(risk ? "warning" : "good", "The tenant has been deleted", risk);
+    last.unconfirmed.length > 0 &&
+    `But ${last.unconfirmed.join(", ")} did not confirm it, and may serve it and accept its keys until reached by a node that knows.`;
+  return [notice(risk ? "warning" : "good", "The tenant has been deleted", `It was ${last.name}.`, risk)];
 }
 
 /** @param {View} view @param {Hub[]} rows */
@@ -147,9 +153,9 @@ function deletion(view) {
     setChildren(outcome, hint("Deleting…"));
     try {
       const { unconfirmed_nodes: unconfirmed = [] } = await view.tenant.delete(name.value);
-      sessionStorage.setItem(JUST_DELETED, unconfirmed.join(", "));
+      sessionStorage.setItem(JUST_DELETED, JSON.stringify({ name: view.tenant.name, unconfirmed }));
       // The list of tenants and the address both name it.
-      history.replaceState(null, "", location.pathname);
+      history.replaceState(null, "", address("deleted", {}));
       location.reload();
     } catch (error) {
       isSending = false;

@@ -20,16 +20,24 @@ import { badge, button, card, errorNotice, facts, hint, input, notice, row } fro
 /** More boxes than this are no longer legible. */
 const MOST_DRAWN = 16;
 
+/** @type {string | undefined} The address that an erasure has just led to. Finding nobody there is no error. */
+let afterErasure;
+
 /** @param {View} view */
 export async function profilePage(view) {
   const typed = view.query.get("q") ?? "";
+  const followsErasure = afterErasure === view.profileAddress(typed);
+  afterErasure = undefined;
   try {
     return await knownProfile(view, typed, await search(view.tenant, typed));
   } catch (error) {
     const isUnknown = error instanceof ApiError && error.code === "unknown_identifier";
     const blocked = isUnknown && (await blockedReading(view.tenant, typed));
     if (blocked) {
-      return [subject(view, blocked, true), hint("No link has named it, so it has no profile.")];
+      return [subject(view, blocked, true), hint("It has no profile: no link has named it, or it has been removed.")];
+    }
+    if (isUnknown && followsErasure) {
+      return [notice("good", "No such identifier any more", html("span", {}, identifierLabel(typed), " is erased."))];
     }
     return [notFoundNotice(error, (identifier) => view.profileAddress(identifier))];
   }
@@ -77,7 +85,11 @@ function privacy(view, identifier, profile) {
   const outcome = html("div");
   const logins = new Set(profile.links.flatMap((link) => link.pair).filter((end) => end.startsWith("login:")));
   // Once this person is gone, the text that found them might find another.
-  const erasure = { shown: profile, afterwards: () => go(view.profileAddress(identifier)) };
+  function afterwards() {
+    afterErasure = view.profileAddress(identifier);
+    go(afterErasure);
+  }
+  const erasure = { shown: profile, afterwards };
 
   async function download() {
     try {

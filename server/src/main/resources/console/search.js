@@ -8,6 +8,9 @@ import { trimmed } from "./text.js";
 
 const PROFILE_ID = /^p[0-9a-f]{16}$/;
 const EMAIL = /[^\s<>()[\]",;:'\p{Pi}\p{Pf}„‚][^\s<>()[\]",;:“”„«»]*@[\p{L}\p{M}\p{N}_-]+(?:\.[\p{L}\p{M}\p{N}_-]+)+/gu;
+/** Japanese and Chinese put no space around an address. */
+const ASCII_EMAIL = /[\w.%+-]{1,64}@[a-z\d-]+(?:\.[a-z\d-]+)+/gi;
+const SHA_256 = /\b[\da-f]{64}\b/i;
 /** The whole text, but for a label. Digits in a sentence are as likely an order's number. */
 const PHONE = /^(?:\p{L}+[.:]\s*)?(\(?\+?(?:[\s().\p{Pd}/]*\d){7,15})\.?$/u;
 const CONTACT_LABEL = /^(?:e-?mail|mailto|from|to|phone|tel|mobile)\s*:/i;
@@ -39,16 +42,29 @@ export async function search(tenant, typed) {
   }
   const { tried, answers, known } = await lookUp(tenant, typed);
   const likeliest = answers.findIndex((answer) => !(answer instanceof ApiError));
-  if (likeliest < 0) {
-    throw answers.at(-1);
-  }
   const identifier = answers[likeliest];
   if (typeof identifier === "string") {
     return { identifier, others: known.filter((other) => other !== identifier) };
   }
+  const guessed = await Promise.all(guesses(typed).map((guess) => tenant.spelling(guess).catch(keepIfInvalid)));
+  const suggestions = [...new Set([...known, ...guessed.filter((answer) => typeof answer === "string")])];
+  if (likeliest < 0 && suggestions.length === 0) {
+    throw answers.at(-1);
+  }
   const unknown = tried.filter((_, index) => answers[index] === undefined);
   const invalid = answers.flatMap((answer) => (answer instanceof ApiError ? [` Not valid: ${answer.message}`] : []));
-  throw new NotFound(`looked for ${unknown.join(", ")}.${invalid.join("")}`, known);
+  throw new NotFound(`looked for ${unknown.join(", ") || typed}.${invalid.join("")}`, suggestions);
+}
+
+/** Readings that are too loose to act on, and are only ever offered. @param {string} typed */
+function guesses(typed) {
+  const text = withoutInvisibles(typed);
+  const emails = [...text.split("|").flatMap((part) => part.match(EMAIL) ?? []), ...(text.match(ASCII_EMAIL) ?? [])];
+  const hash = SHA_256.exec(text)?.[0];
+  return [
+    ...[...new Set(emails)].slice(0, MOST_EMAILS).map((email) => `email:${email}`),
+    ...(hash ? [`email_sha256:${hash}`, `phone_sha256:${hash}`] : []),
+  ];
 }
 
 /**

@@ -90,7 +90,7 @@ function showWaiting(reason) {
 }
 
 export function signOut() {
-  sessionStorage.removeItem(STORED_KEY);
+  sessionStorage.clear();
   location.replace("/console/");
 }
 

@@ -22,6 +22,7 @@ import io.idgraph.cli.graph.TenantCommand;
 import io.idgraph.cli.local.DownCommand;
 import io.idgraph.cli.local.UpCommand;
 import io.idgraph.cli.operations.AcceptLossCommand;
+import io.idgraph.cli.operations.ActivityCommand;
 import io.idgraph.cli.operations.AuditCommand;
 import io.idgraph.cli.operations.BackupCommand;
 import io.idgraph.cli.operations.CensusCommand;
@@ -102,6 +103,7 @@ public final class Main {
             InitCommand.class,
             NodeCommand.class,
             StatusCommand.class,
+            ActivityCommand.class,
             UsageCommand.class,
             AuditCommand.class,
             BackupCommand.class,

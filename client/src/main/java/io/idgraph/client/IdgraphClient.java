@@ -147,6 +147,11 @@ public final class IdgraphClient {
         return caller.call(request.with("cursor", cursor), AuditPage.class);
     }
 
+    /** It needs a {@code metrics} key or the cluster's admin key. */
+    public Activity activity() {
+        return caller.call(Request.get("v1", "cluster", "activity"), Activity.class);
+    }
+
     public Census census() {
         return caller.call(Request.get("v1", "cluster", "census"), Census.class);
     }

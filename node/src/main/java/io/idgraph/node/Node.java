@@ -187,7 +187,7 @@ public final class Node {
         new HistoryReads(shards, meter, cold).serve(calls);
         new ChangeSurveys(loop, shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
-        meters = new Meters(loop, groups, control.directory(), shards, self.id());
+        meters = new Meters(loop, calls, groups, control.directory(), shards);
         meters.serve(calls);
         var taker = new SnapshotTaker(homes, archives);
         backups = new Backups(

@@ -386,6 +386,7 @@ class CallFuzzTest {
                         .varint(tenant.home())
                         .varint(0)
                         .bool(true));
+        add(Method.ASK_ACTIVITY, new ByteWriter().u8(0));
         add(Method.COUNT_TENANT, home.request().zigzag(1));
         add(Method.COUNT_SLICE, home.request().i64(7).varint(1).varint(1_000));
         add(Method.ASK_ROOM, home.request());

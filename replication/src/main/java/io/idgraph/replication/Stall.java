@@ -4,6 +4,7 @@ import io.idgraph.platform.LoopIds;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * A group that serves nothing, and will not until somebody acts.
@@ -55,7 +56,8 @@ public record Stall(
 
     private String explain() {
         String afresh = group == 0 ? "from the directory that the nodes keep" : "empty";
-        String start = "Start " + String.join(", ", absent);
+        // Sorted, so that groups with the same remedy have the same words for it.
+        String start = "Start " + String.join(", ", new TreeSet<>(absent));
         String accept =
                 "idgraph accept-loss" + (absent.isEmpty() ? "" : " --gone " + String.join(",", absent)) + " --yes";
         String giveUp = group == 0

@@ -98,6 +98,7 @@ public enum Method {
     DELIVER_EARLY_WRITE_SET,
     APPEND_AUDIT,
     READ_AUDIT,
+    ASK_ACTIVITY,
     COUNT_TENANT,
     COUNT_SLICE;
 

@@ -19,6 +19,7 @@ final class NodeGauges {
     static void register(Metrics metrics, Node node) {
         Replicas replicas = node.replicas();
         metrics.busiestTenants(node.metering());
+        metrics.reportActivity(node.metering());
         metrics.gauge("idgraph.loops", "Protocol threads, each with its own replicas and log", () -> 1);
         metrics.gauge("idgraph.ready", "1 while /readyz answers 200", Math::min, () -> node.isReady() ? 1 : 0);
         metrics.gauge(

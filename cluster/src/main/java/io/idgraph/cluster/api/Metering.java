@@ -5,8 +5,10 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Quotas and usage, as the HTTP layer needs them. Call the methods that give futures on the loop, and the others anywhere. */
@@ -32,6 +34,15 @@ public interface Metering {
 
     /** Asks every shard. Never fails. */
     CompletableFuture<UsageSurvey> usage(TimeLimit limit);
+
+    /** The nodes' own accounts of what they have done, each a JSON object, and the nodes that gave none. */
+    record Activity(SortedMap<String, String> byNode, List<String> missingNodes) {}
+
+    /** Never fails. Below level 3 it asks only this node. */
+    CompletableFuture<Activity> activity();
+
+    /** Sets where this node's account comes from. Its futures must complete on the loop. */
+    void reportActivity(Supplier<CompletableFuture<String>> source);
 
     /** By name, the busiest of the tenants whose homes have a replica on this loop. Never fails, and waits only briefly. */
     CompletableFuture<Map<String, Usage>> busiest();

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,16 +40,18 @@ public final class Meters implements Metering {
     private final LookupCounters counters;
     private final Rankings rankings;
     private final UsageSurveys surveys;
+    private final ActivitySurveys activity;
 
-    public Meters(Loop loop, GroupCalls groups, Directory directory, Shards shards, String localNode) {
+    public Meters(Loop loop, Calls calls, GroupCalls groups, Directory directory, Shards shards) {
         this.loop = loop;
         this.groups = groups;
         this.directory = directory;
         this.shards = shards;
         leases = new Leases(loop, groups, directory);
-        counters = new LookupCounters(loop, groups, directory, localNode);
+        counters = new LookupCounters(loop, groups, directory, calls.localNode());
         rankings = new Rankings(loop);
         surveys = new UsageSurveys(loop, groups);
+        activity = new ActivitySurveys(calls, directory);
     }
 
     public void serve(Calls calls) {
@@ -98,6 +101,16 @@ public final class Meters implements Metering {
     @Override
     public CompletableFuture<UsageSurvey> usage(TimeLimit limit) {
         return surveys.ask(directory.shards(), List.of(), loop.millis() + limit.millisLeft() * 3 / 4);
+    }
+
+    @Override
+    public CompletableFuture<Activity> activity() {
+        return activity.ask();
+    }
+
+    @Override
+    public void reportActivity(Supplier<CompletableFuture<String>> source) {
+        activity.answerWith(source);
     }
 
     @Override

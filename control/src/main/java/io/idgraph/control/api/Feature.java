@@ -42,6 +42,8 @@ public enum Feature {
 
     /** A tenant's home has its slices count their records, for its stats. */
     TENANT_STATS(Levels.THIRD),
+    /** A node asks the others what they have done, for the console's plots. */
+    ACTIVITY_SURVEYS(Levels.THIRD),
     /** A node proves its default lookups by asking other nodes for their terms, and homes' leaders for many views at once. */
     TERM_SURVEYS(Levels.THIRD),
 

@@ -103,6 +103,7 @@ public final class Api implements Application {
                 .flatMap(List::stream)
                 .toList();
         router = new Router(routes);
+        metrics.classify(routes);
         queryCheck = new QueryCheck(routes);
         rehearse();
     }

@@ -113,6 +113,10 @@ final class EventIntake {
         }
     }
 
+    void countHandedBack(int events) {
+        metrics.handedBack(events);
+    }
+
     /** For many tenants' outcomes, and the remarks that belong in no tenant's list. */
     void count(Outcomes outcomes, List<Remark> remarks) {
         metrics.saved(outcomes);

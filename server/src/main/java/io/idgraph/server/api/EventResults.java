@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -78,15 +79,20 @@ final class EventResults {
     }
 
     Response toResponse() {
+        return toResponse(_ -> {});
+    }
+
+    /** Tells how many events must be sent again, once that has been written. */
+    Response toResponse(IntConsumer onRetries) {
         // The outcomes are no larger than the batch.
         long heldBytes = 0;
         for (Part part : parts) {
             heldBytes += 2 * part.submission.bytes();
         }
-        return Response.written(HttpHeaderValues.APPLICATION_JSON, heldBytes, this::write);
+        return Response.written(HttpHeaderValues.APPLICATION_JSON, heldBytes, sink -> onRetries.accept(write(sink)));
     }
 
-    private void write(BodySink sink) throws IOException {
+    private int write(BodySink sink) throws IOException {
         int events = partOfEvent != null
                 ? partOfEvent.size()
                 : parts.getFirst().submission.eventCount();
@@ -107,6 +113,7 @@ final class EventResults {
             JsonParts.number(out.raw(RETRY_COUNT), retries);
         }
         out.raw(END);
+        return retries;
     }
 
     /** Walks one tenant's events. */

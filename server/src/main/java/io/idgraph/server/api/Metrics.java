@@ -47,6 +47,8 @@ public final class Metrics {
     private final Map<Enum<?>, Counter> reasons = new ConcurrentHashMap<>();
     private final LoopReadings readings;
     private final TenantMetrics tenants;
+    private final Map<String, Route.Kind> kindsByPath;
+    private final Counter handedBack;
     private final Counter[] saved;
     private final Counter[] localLookups;
 
@@ -78,6 +80,7 @@ public final class Metrics {
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                 new LoopReadings(),
                 new TenantMetrics(),
+                new ConcurrentHashMap<>(),
                 Runnable::run);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
@@ -86,7 +89,8 @@ public final class Metrics {
         ProcessMeters.bindTo(registry);
     }
 
-    private Metrics(PrometheusMeterRegistry registry, LoopReadings readings, TenantMetrics tenants, Executor loop) {
+    private Metrics(PrometheusMeterRegistry registry, LoopReadings readings, TenantMetrics tenants, Map<String, Route.Kind> kindsByPath, Executor loop) {
+        this.kindsByPath = kindsByPath;
         this.tenants = tenants;
         this.registry = registry;
         this.readings = readings;
@@ -97,6 +101,9 @@ public final class Metrics {
                         .tag("status", status.text())
                         .register(registry))
                 .toArray(Counter[]::new);
+        handedBack = Counter.builder("idgraph.events.handed.back")
+                .description("Events of requests for many tenants that got the status retry")
+                .register(registry);
         localLookups = Arrays.stream(LocalOutcome.values())
                 .map(outcome -> Counter.builder("idgraph.lookups.local")
                         .description("Lookups that were tried straight on this node's tables")
@@ -107,7 +114,7 @@ public final class Metrics {
 
     /** The same metrics, for registering values that are read on this loop. */
     public Metrics on(Executor other) {
-        return new Metrics(registry, readings, tenants, other);
+        return new Metrics(registry, readings, tenants, kindsByPath, other);
     }
 
     /** The value is read on the loop, and added to those of the other loops. */
@@ -177,6 +184,22 @@ public final class Metrics {
 
     public void busiestTenants(Metering metering) {
         tenants.add(loop, metering);
+    }
+
+    /** Call it on any thread. */
+    public void reportActivity(Metering metering) {
+        loop.execute(() -> metering.reportActivity(() -> readGauges()
+                .thenApplyAsync(_ -> new NodeActivity(registry.getPrometheusRegistry().scrape(), kindsByPath).toJson())
+                .whenCompleteAsync((_, _) -> {}, loop)));
+    }
+
+    /** Tells which requests are writes and lookups. */
+    void classify(List<Route> routes) {
+        routes.stream().filter(route -> route.kind().isQuick()).forEach(route -> kindsByPath.put(route.path(), route.kind()));
+    }
+
+    void handedBack(int events) {
+        handedBack.increment(events);
     }
 
     TenantMetrics tenants() {

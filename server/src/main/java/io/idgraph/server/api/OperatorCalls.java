@@ -29,6 +29,7 @@ record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authent
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/cluster", Access.CLUSTER_ADMIN, this::cluster),
+                Route.get("/v1/cluster/activity", Access.METRICS, this::activity),
                 Route.get("/v1/cluster/stalls", Access.CLUSTER_ADMIN, this::stalls),
                 Route.post("/v1/cluster/accept-loss", Access.CLUSTER_ADMIN, this::acceptLoss),
                 Route.post("/v1/cluster/vouch", Access.CLUSTER_ADMIN, this::vouch),
@@ -85,6 +86,19 @@ record OperatorCalls(Api.Backend backend, Metrics metrics, Authenticator authent
                     json.writeStringField("leader", view.controlLeader());
                     JsonParts.texts(json, "replicas", view.controlReplicas());
                     json.writeEndObject();
+                }));
+    }
+
+    private CompletableFuture<Response> activity(Call call) {
+        return call.inTime(_ -> backend.metering().activity())
+                .thenApply(found -> Response.json(json -> {
+                    json.writeObjectFieldStart("nodes");
+                    for (var node : found.byNode().entrySet()) {
+                        json.writeFieldName(node.getKey());
+                        json.writeRawValue(node.getValue());
+                    }
+                    json.writeEndObject();
+                    JsonParts.texts(json, "missing_nodes", found.missingNodes());
                 }));
     }
 

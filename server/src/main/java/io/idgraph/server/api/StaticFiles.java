@@ -30,6 +30,10 @@ final class StaticFiles {
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
+    private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+    private static final Map<String, String> FROM_LIBRARIES =
+            Map.of("uplot.js", UPLOT + "uPlot.esm.js", "uplot.css", UPLOT + "uPlot.min.css");
+
     private StaticFiles() {}
 
     static List<Route> routes() {
@@ -48,7 +52,7 @@ final class StaticFiles {
         if (contentType == null) {
             throw noSuchFile();
         }
-        try (InputStream in = StaticFiles.class.getResourceAsStream(directory + name)) {
+        try (InputStream in = StaticFiles.class.getResourceAsStream(FROM_LIBRARIES.getOrDefault(name, directory + name))) {
             if (in == null) {
                 throw noSuchFile();
             }

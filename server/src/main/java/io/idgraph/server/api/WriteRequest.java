@@ -246,7 +246,7 @@ final class WriteRequest {
     }
 
     private Response responseTo(IntList pileOfEvent, int retrySeconds) {
-        Response response = new EventResults(results, pileOfEvent, EventIntake.hasWriteKey(call)).toResponse();
+        Response response = new EventResults(results, pileOfEvent, EventIntake.hasWriteKey(call)).toResponse(intake::countHandedBack);
         return isAnyRefused ? response.withHeader("retry-after", Integer.toString(retrySeconds)) : response;
     }
 

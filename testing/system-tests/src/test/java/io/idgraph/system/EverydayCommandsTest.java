@@ -104,6 +104,7 @@ class EverydayCommandsTest {
                         .at("/identifiers_by_type/login")
                         .asInt())
                 .isEqualTo(2);
+        assertThat(run("activity").json().get("nodes")).isNotEmpty();
         assertThat(run("refusals -t day").json()).isNotEmpty();
         run("export -t day -o " + directory.resolve("all.jsonl")).succeeded();
         assertThat(Files.readAllLines(directory.resolve("all.jsonl"))).hasSize(1 + 3);
@@ -185,6 +186,17 @@ class EverydayCommandsTest {
         assertThat(tenant.put(Map.of()).weakJoins()).isEqualTo("any");
         assertThat(tenant.put(Map.of()).notices()).isEmpty();
         assertThat(run("tenant policy joins --weak-joins all").err()).contains("weak_joins must be");
+    }
+
+    @Test
+    void theClientReadsStatsAndActivity() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("counted", Map.of());
+        run("link -t counted login:ada cookie:c1").succeeded();
+
+        assertThat(tenant.stats().identifiersByType()).isEqualTo(Map.of("cookie", 1L, "login", 1L));
+        assertThat(tenant.stats().profilesBySize()).isEqualTo(Map.of(2, 1L));
+        assertThat(SharedCluster.client().activity().nodes().values())
+                .anyMatch(node -> node.eventsSaved() > 0 && node.limitBytes() > 0);
     }
 
     @Test

@@ -1,0 +1,2 @@
+// Nodes serve this file of the console from uPlot's jar.
+export { default } from "uplot";
