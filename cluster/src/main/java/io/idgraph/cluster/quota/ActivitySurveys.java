@@ -46,6 +46,9 @@ final class ActivitySurveys {
                         .toList())
                 .thenApply(_ -> new Metering.Activity(
                         answers,
-                        nodes.stream().filter(node -> !answers.containsKey(node)).sorted().toList()));
+                        nodes.stream()
+                                .filter(node -> !answers.containsKey(node))
+                                .sorted()
+                                .toList()));
     }
 }

@@ -89,7 +89,12 @@ public final class Metrics {
         ProcessMeters.bindTo(registry);
     }
 
-    private Metrics(PrometheusMeterRegistry registry, LoopReadings readings, TenantMetrics tenants, Map<String, Route.Kind> kindsByPath, Executor loop) {
+    private Metrics(
+            PrometheusMeterRegistry registry,
+            LoopReadings readings,
+            TenantMetrics tenants,
+            Map<String, Route.Kind> kindsByPath,
+            Executor loop) {
         this.kindsByPath = kindsByPath;
         this.tenants = tenants;
         this.registry = registry;
@@ -189,13 +194,16 @@ public final class Metrics {
     /** Call it on any thread. */
     public void reportActivity(Metering metering) {
         loop.execute(() -> metering.reportActivity(() -> readGauges()
-                .thenApplyAsync(_ -> new NodeActivity(registry.getPrometheusRegistry().scrape(), kindsByPath).toJson())
+                .thenApplyAsync(
+                        _ -> new NodeActivity(registry.getPrometheusRegistry().scrape(), kindsByPath).toJson())
                 .whenCompleteAsync((_, _) -> {}, loop)));
     }
 
     /** Tells which requests are writes and lookups. */
     void classify(List<Route> routes) {
-        routes.stream().filter(route -> route.kind().isQuick()).forEach(route -> kindsByPath.put(route.path(), route.kind()));
+        routes.stream()
+                .filter(route -> route.kind().isQuick())
+                .forEach(route -> kindsByPath.put(route.path(), route.kind()));
     }
 
     void handedBack(int events) {

@@ -52,7 +52,8 @@ final class StaticFiles {
         if (contentType == null) {
             throw noSuchFile();
         }
-        try (InputStream in = StaticFiles.class.getResourceAsStream(FROM_LIBRARIES.getOrDefault(name, directory + name))) {
+        try (InputStream in =
+                StaticFiles.class.getResourceAsStream(FROM_LIBRARIES.getOrDefault(name, directory + name))) {
             if (in == null) {
                 throw noSuchFile();
             }

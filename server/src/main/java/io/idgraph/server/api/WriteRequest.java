@@ -246,7 +246,8 @@ final class WriteRequest {
     }
 
     private Response responseTo(IntList pileOfEvent, int retrySeconds) {
-        Response response = new EventResults(results, pileOfEvent, EventIntake.hasWriteKey(call)).toResponse(intake::countHandedBack);
+        Response response = new EventResults(results, pileOfEvent, EventIntake.hasWriteKey(call))
+                .toResponse(intake::countHandedBack);
         return isAnyRefused ? response.withHeader("retry-after", Integer.toString(retrySeconds)) : response;
     }
 

@@ -36,15 +36,18 @@ class OperatorCallsTest {
     @Test
     void activityHasEveryNodesTotals() {
         String tenant = cluster.newTenant("{}");
-        admin.post(tenant + "/events", "[{ts: 1, identifiers: ['login:a']}, {ts: 1, identifiers: ['login:null']}]").ok();
+        admin.post(tenant + "/events", "[{ts: 1, identifiers: ['login:a']}, {ts: 1, identifiers: ['login:null']}]")
+                .ok();
 
         JsonNode activity = admin.get("/v1/cluster/activity").ok();
 
         assertThat(activity.get("missing_nodes")).isEmpty();
-        assertThat(activity.get("nodes")).hasSameSizeAs(admin.get("/v1/cluster").ok().get("nodes"));
-        assertThat(activity.get("nodes")).anySatisfy(node -> assertThat(
-                        List.of("/events_saved", "/events_refused", "/bytes", "/limit_bytes", "/replicas"))
-                .allMatch(field -> node.at(field).asLong() > 0));
+        assertThat(activity.get("nodes"))
+                .hasSameSizeAs(admin.get("/v1/cluster").ok().get("nodes"));
+        assertThat(activity.get("nodes"))
+                .anySatisfy(node -> assertThat(
+                                List.of("/events_saved", "/events_refused", "/bytes", "/limit_bytes", "/replicas"))
+                        .allMatch(field -> node.at(field).asLong() > 0));
     }
 
     @Test
