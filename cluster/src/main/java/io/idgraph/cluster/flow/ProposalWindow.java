@@ -26,7 +26,7 @@ public final class ProposalWindow {
                 : FIRST_BYTES;
     }
 
-    /** @param isHeldBack whether more of the tenant's writes wait for the window */
+    /** For each batch. {@code isHeldBack} says whether more of the tenant's writes wait for the window. */
     public void ran(long bytes, long tookMillis, boolean isHeldBack, long now) {
         run.add(bytes, tookMillis, now);
         latency.add(tookMillis, isHeldBack && latency.isKnown() && bytes(now) > BYTES_MIN, now);
