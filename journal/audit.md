@@ -14,7 +14,7 @@ Only the last was built.
 | The tenant's log | Purges, restores and a deletion take it. A stalled shard could not record its own recovery |
 | The control group | A thousand erasures a second would pass three nodes and reach every node's catalog. `accept-loss` runs when it has no leader |
 | A shard of its own | It stalls with the others, and is ordered, which nobody needs |
-| Files on two nodes | Needs no quorum and no leader. A search must ask every node, and nothing rebuilds a lost disk's copies |
+| Files on two nodes | Needs no quorum and no leader. A search must ask every node, and so must a repair |
 
 ## Decisions
 
@@ -47,10 +47,25 @@ acknowledged. Each of those was `ok` in the audit, every erasure in the log had 
 The node with 36 MB of entries was decommissioned in 5 seconds, and the node with their other copies was killed. Only one `unknown` was missing then,
 of a call that had not acted.
 
+## Replacing a lost copy
+
+At first, losing both nodes of an entry lost it, however far apart in time. Nobody records where a line's other copy is, because
+hedges and handovers put it anywhere. The first three options were reasoned through, and not built.
+
+| Option | Verdict |
+|---|---|
+| Each survivor hands on all its files, as a leaving node does | The audit doubles at each loss, and its size limit then pushes out old entries |
+| Copy the lines whose `node` is the dead one | That misses the lines for which it was the partner, and those handed on to it |
+| Record both holders in the line | The second is known only after the first has synced |
+| Ask the others which of a file's lines they have | Chosen. It keeps no state, so the same pass also mends a damaged line, an old disk, and a gap that a restart has forgotten |
+
+A question has 8 bytes for each line, and goes first to the nodes that last had some. Only a line that is alone costs a question to
+every node. A silent node is waited for until it counts as lost, so a rolling restart copies nothing. A node that has filled its share
+answers with its oldest time, and nothing older is copied. In the tests, three survivors of five end with exactly the bytes that the five had.
+
 ## What is left
 
-- A dead node's copies are not made again, and the archive has none. Losing both nodes of an entry, however far apart in time, loses it.
-- The list of entries that still need a second copy is in memory.
+- The archive has no entries. `status` does not show a repair that is under way.
 - A page reads whole files of 4 MiB, so a full listing parses each line about ten times.
 
 **Tests:** `AuditTest` on simulated nodes, and `AuditCallsTest`.

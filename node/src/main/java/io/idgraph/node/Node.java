@@ -218,7 +218,14 @@ public final class Node {
         var comparisons = new Comparisons(loop, calls, shards);
         comparisons.start();
         control.reportProblems(comparisons::problems);
-        audit = new Audit(platform, calls, control.directory(), self, settings.auditBytes());
+        audit = new Audit(
+                platform,
+                calls,
+                control.directory(),
+                control.administration()::cachedCluster,
+                self,
+                settings.auditBytes(),
+                settings.control().rebuildAfterMillis());
         control.reportProblems(audit::problems);
         control.reportAudit(audit::holdsAny);
         control.reportMemory(capacity::memory);

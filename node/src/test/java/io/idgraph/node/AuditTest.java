@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +113,81 @@ class AuditTest {
         assertThat(listAll("n0", 1_000)).isEqualTo(saved);
     }
 
+    /** Each loss comes after the passes that follow a start, and n3's entries begin on n3 and n4. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void entriesOutlastTheDeathsOfBothNodesThatHadThem(int loops) {
+        start(1, 5, loops);
+        List<AuditEntry> saved = saveOnEveryNode(5);
+        cluster.world.runFor(100_000);
+        long before = auditBytes("n0", "n1", "n2", "n3", "n4");
+
+        for (String node : List.of("n3", "n4")) {
+            cluster.world.machine(node).kill();
+            cluster.world.runFor(150_000);
+        }
+
+        assertThat(auditBytes("n0", "n1", "n2")).as("two copies, and no more").isEqualTo(before);
+        cluster.world.machine("n1").kill();
+        assertThat(listAll("n0", 1_000)).isEqualTo(saved);
+    }
+
+    @Test
+    void entriesOutlastDisksThatAreReplacedOneByOne() {
+        start(1, 3, 1);
+        List<AuditEntry> saved = saveOnEveryNode(3);
+        cluster.world.runFor(100_000);
+
+        for (Machine machine : cluster.nodeMachines()) {
+            machine.kill();
+            machine.drive().wipe();
+            cluster.startStopped();
+            cluster.world.runFor(40_000);
+        }
+
+        assertThat(listAll("n0", 1_000)).isEqualTo(saved);
+    }
+
+    @Test
+    void restartsCopyNothingButWhatALoneNodeHadStillToCopy() {
+        start(1, 3, 1);
+        saveOnEveryNode(3);
+        long before = auditBytes("n0", "n1", "n2");
+        for (Machine machine : cluster.nodeMachines()) {
+            machine.kill();
+            cluster.world.runFor(40_000);
+            cluster.startStopped();
+            cluster.world.runFor(30_000);
+        }
+        cluster.world.runFor(100_000);
+        assertThat(auditBytes("n0", "n1", "n2")).isEqualTo(before);
+
+        List.of("n1", "n2").forEach(node -> cluster.world.machine(node).kill());
+        AuditEntry alone = save("n0", Kind.CHANGES, entry(0));
+        cluster.world.machine("n0").kill();
+        cluster.startStopped();
+        cluster.world.runFor(100_000);
+        cluster.world.machine("n0").kill();
+        assertThat(listAll("n1", 1_000)).contains(alone);
+    }
+
+    @Test
+    void aFullNodeIsNotSentWhatItHasDropped() {
+        start(1, 3, 1);
+        save("n0", Kind.READS, entry(0));
+        for (int i = 0; i < 60; i++) {
+            cluster.world.runFor(10);
+            List<AuditEntry> flood =
+                    IntStream.range(0, 100).mapToObj(_ -> entry(0)).toList();
+            cluster.world.await(cluster.node("n1").audit().save(Kind.READS, flood), 1_000);
+        }
+        long before = auditBytes("n0", "n1", "n2");
+
+        cluster.world.runFor(100_000);
+
+        assertThat(auditBytes("n0", "n1", "n2")).isEqualTo(before);
+    }
+
     @Test
     void aNodeThatIsDownLeavesAllTheSame() {
         start(1, 4, 1);
@@ -174,6 +250,28 @@ class AuditTest {
                 _ -> loops,
                 _ -> Levels.OF_THIS_RELEASE);
         cluster.world.runFor(5_000);
+    }
+
+    private List<AuditEntry> saveOnEveryNode(int nodes) {
+        return IntStream.range(0, 40)
+                .mapToObj(i -> {
+                    Kind kind = Kind.values()[i / nodes % 3];
+                    return save(
+                            "n" + i % nodes,
+                            kind,
+                            save("n" + i % nodes, kind, entry(i / 10 - 4)).with(1, "ok"));
+                })
+                .toList();
+    }
+
+    private long auditBytes(String... nodes) {
+        return Stream.of(nodes)
+                .map(node -> cluster.world.machine(node).drive())
+                .flatMap(drive -> drive.fileNames().stream()
+                        .filter(name -> name.startsWith("audit-"))
+                        .map(drive::contentOf))
+                .mapToLong(bytes -> bytes.length)
+                .sum();
     }
 
     private AuditEntry entry(long daysAhead) {

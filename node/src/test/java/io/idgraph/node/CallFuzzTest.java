@@ -386,6 +386,9 @@ class CallFuzzTest {
                         .varint(tenant.home())
                         .varint(0)
                         .bool(true));
+        add(
+                Method.FIND_AUDIT_LINES,
+                new ByteWriter().u8(0).i64(0).i64(Long.MAX_VALUE).varint(1).i64(7));
         add(Method.ASK_ACTIVITY, new ByteWriter().u8(0));
         add(Method.COUNT_TENANT, home.request().zigzag(1));
         add(Method.COUNT_SLICE, home.request().i64(7).varint(1).varint(1_000));

@@ -2,6 +2,7 @@ package io.idgraph.cluster.audit;
 
 import io.idgraph.cluster.api.AuditEntry;
 import io.idgraph.cluster.api.AuditService;
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.NodeInfo;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,15 +35,24 @@ public final class Audit implements AuditService {
     private final ForbiddenCalls forbidden;
     private final @Nullable AuditKeeper keeper;
 
-    public Audit(Platform platform, Calls calls, Directory directory, NodeInfo self, long bytesMax) throws IOException {
+    public Audit(
+            Platform platform,
+            Calls calls,
+            Directory directory,
+            Supplier<ClusterView> cluster,
+            NodeInfo self,
+            long bytesMax,
+            long rebuildAfterMillis)
+            throws IOException {
         this.calls = calls;
         this.directory = directory;
         node = LoopIds.nodeOf(self.id());
         copier = new AuditCopier(platform.loop(), calls, directory, node, self.zone());
         forbidden = new ForbiddenCalls(
                 platform.loop(), entry -> Futures.detach(save(AuditEntry.Kind.FORBIDDEN, List.of(entry))));
+        var peers = new AuditPeers(platform.loop(), directory, cluster, node, rebuildAfterMillis);
         keeper = LoopIds.isFirst(self.id())
-                ? new AuditKeeper(platform.loop(), platform.disk(), directory, node, copier, bytesMax)
+                ? new AuditKeeper(platform, calls, directory, peers, copier, bytesMax)
                 : null;
         if (keeper != null) {
             keeper.serve(calls);

@@ -78,6 +78,11 @@ final class AuditCopier {
         return new Attempt(copies).ended;
     }
 
+    /** The same for lines that only this node has. */
+    CompletableFuture<Boolean> addCopy(Lines lines) {
+        return tryOnce(new Copies(lines, new HashSet<>(Set.of(node))));
+    }
+
     List<Problem> problems() {
         List<Problem> problems = new ArrayList<>();
         if (!backlog.isEmpty()) {

@@ -4,6 +4,7 @@ import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Feature;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -30,6 +31,7 @@ final class AuditKeeper {
     private final String node;
     private final AuditCopier copier;
     private final AuditStore store;
+    private final AuditRepair repair;
 
     /** Null unless the node is leaving. */
     private @Nullable Deque<AuditFile> toHandOn;
@@ -38,19 +40,22 @@ final class AuditKeeper {
     private boolean isStuck;
     private boolean isWatching;
 
-    AuditKeeper(Loop loop, Disk disk, Directory directory, String node, AuditCopier copier, long bytesMax)
+    AuditKeeper(
+            Platform platform, Calls calls, Directory directory, AuditPeers peers, AuditCopier copier, long bytesMax)
             throws IOException {
-        this.loop = loop;
-        this.disk = disk;
+        loop = platform.loop();
+        disk = platform.disk();
         this.directory = directory;
-        this.node = node;
+        node = calls.localNode();
         this.copier = copier;
         store = new AuditStore(disk, bytesMax, directory::sureMillis);
+        repair = new AuditRepair(loop, disk, calls, store, copier, peers);
     }
 
     void serve(Calls calls) {
         var scans = new AuditScans(disk, store);
         calls.serve(Method.READ_AUDIT, (_, request) -> scans.answer(AuditSearch.read(request)));
+        calls.serve(Method.FIND_AUDIT_LINES, (_, request) -> scans.answer(LineQuestion.read(request)));
         calls.serve(Method.APPEND_AUDIT, (_, request) -> {
             if (!isActive()) {
                 throw new ServiceException(Failure.UNAVAILABLE, "this node is leaving, or has yet to join");
@@ -81,6 +86,7 @@ final class AuditKeeper {
         if (!isWatching && !store.isEmpty()) {
             isWatching = true;
             loop.every(PRUNE_MILLIS, store::prune);
+            repair.start();
             watch();
         }
     }

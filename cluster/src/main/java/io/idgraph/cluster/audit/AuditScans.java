@@ -1,12 +1,14 @@
 package io.idgraph.cluster.audit;
 
+import io.idgraph.cluster.api.AuditEntry;
 import io.idgraph.cluster.api.AuditEntry.Place;
 import io.idgraph.cluster.api.AuditService.Search;
 import io.idgraph.platform.Disk;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
-import java.io.IOException;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -15,6 +17,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Searches this node's files, one search and one file at a time. It learns each file's times when it first reads it. */
 final class AuditScans {
@@ -39,11 +43,48 @@ final class AuditScans {
         if (waiting == WAITING_MAX) {
             return ServiceException.failed(Failure.OVERLOADED, "too many searches of the audit are under way");
         }
-        waiting++;
         var found = new AuditSearch(search);
-        CompletableFuture<ByteWriter> reply = last.thenCompose(
-                        _ -> scan(found, byStart().iterator(), BYTES_PER_PAGE))
-                .thenApply(_ -> found.reply());
+        return inTurn(() -> scan(found, byStart().iterator(), BYTES_PER_PAGE).thenApply(_ -> found.reply()));
+    }
+
+    /** It never waits behind another, so that repairs leave the line to searches. */
+    CompletableFuture<ByteWriter> answer(LineQuestion question) {
+        if (waiting > 0) {
+            return ServiceException.failed(Failure.OVERLOADED, "the audit is being read");
+        }
+        var wanted = new LongOpenHashSet(question.keys());
+        List<Long> found = new ArrayList<>();
+        Consumer<AuditEntry> taker = line -> {
+            if (wanted.remove(LineQuestion.keyOf(line))) {
+                found.add(LineQuestion.keyOf(line));
+            }
+        };
+        return inTurn(() -> {
+            CompletableFuture<?> allRead = CompletableFuture.completedFuture(true);
+            for (Span span : byStart()) {
+                if (span.file().kind() == question.kind()
+                        && span.from() <= question.to()
+                        && span.to() >= question.from()) {
+                    allRead = allRead.thenCompose(_ -> read(span.file(), taker));
+                }
+            }
+            return allRead.thenCompose(_ -> offLoop(() -> store.isFull(question.kind())))
+                    .thenApply(
+                            isFull -> new LineQuestion.Answer(found, isFull ? earliest(question.kind()) : 0).encode());
+        });
+    }
+
+    private long earliest(AuditEntry.Kind kind) {
+        return byStart().stream()
+                .filter(span -> span.file().kind() == kind)
+                .mapToLong(Span::from)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private CompletableFuture<ByteWriter> inTurn(Supplier<CompletableFuture<ByteWriter>> work) {
+        waiting++;
+        CompletableFuture<ByteWriter> reply = last.thenCompose(_ -> work.get());
         last = reply.handle((_, _) -> waiting--);
         return reply;
     }
@@ -66,26 +107,29 @@ final class AuditScans {
             if (bytesLeft <= 0 && found.wants(span.from(), span.to()) && found.mayEndBefore(span.from())) {
                 found.endAt(Place.after(span.from() - 1));
             } else if (found.wants(span.from(), span.to())) {
-                return disk.offLoop(() -> read(span.file(), found))
-                        .exceptionally(thrown -> {
-                            throw new ServiceException(Failure.UNAVAILABLE, "cannot read the audit: " + thrown);
-                        })
-                        .thenCompose(read -> {
-                            spans.put(read.file(), read);
-                            return scan(found, rest, bytesLeft - read.bytes());
-                        });
+                return read(span.file(), found::offer).thenCompose(read -> scan(found, rest, bytesLeft - read.bytes()));
             }
         }
         return CompletableFuture.completedFuture(true);
     }
 
-    private Span read(AuditFile file, AuditSearch found) throws IOException {
-        byte[] bytes = file.read(disk);
-        var times = new LongSummaryStatistics();
-        Lines.parse(bytes, entry -> {
-            times.accept(entry.at());
-            found.offer(entry);
+    /** The taker runs off the loop. */
+    private CompletableFuture<Span> read(AuditFile file, Consumer<AuditEntry> taker) {
+        return offLoop(() -> {
+                    byte[] bytes = file.read(disk);
+                    var times = new LongSummaryStatistics();
+                    Lines.parse(bytes, taker.andThen(entry -> times.accept(entry.at())));
+                    return new Span(file, times.getMin(), times.getMax(), bytes.length);
+                })
+                .thenApply(read -> {
+                    spans.put(file, read);
+                    return read;
+                });
+    }
+
+    private <T> CompletableFuture<T> offLoop(Disk.Blocking<T> work) {
+        return disk.offLoop(work).exceptionally(thrown -> {
+            throw new ServiceException(Failure.UNAVAILABLE, "cannot read the audit: " + thrown);
         });
-        return new Span(file, times.getMin(), times.getMax(), bytes.length);
     }
 }

@@ -68,6 +68,21 @@ final class AuditStore {
         return List.copyOf(sizes.keySet());
     }
 
+    boolean has(AuditFile file) {
+        return sizes.containsKey(file);
+    }
+
+    /** Whether it has nearly filled the kind's share, and so may have dropped lines. Off the loop. */
+    boolean isFull(AuditEntry.Kind kind) throws IOException {
+        long bytes = 0;
+        for (var file : sizes.entrySet()) {
+            if (file.getKey().kind() == kind) {
+                bytes += file.getValue() == UNMEASURED ? file.getKey().size(disk) : file.getValue();
+            }
+        }
+        return bytes + 3 * partBytesOf(kind) > shareOf(kind);
+    }
+
     /** Whether it may have become longer than this. */
     boolean hasOutgrown(AuditFile file, long bytes) {
         return sizes.getOrDefault(file, UNMEASURED) > bytes;

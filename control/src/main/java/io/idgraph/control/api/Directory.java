@@ -2,6 +2,7 @@ package io.idgraph.control.api;
 
 import io.idgraph.rpc.TimeLimit;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -40,6 +41,9 @@ public interface Directory {
 
     /** The first loop of each node that is neither leaving nor gone. */
     List<NodeInfo> activeNodes();
+
+    /** For each node that is not gone, a number that changes when it gets an empty disk. */
+    Map<String, Long> diskIncarnations();
 
     /** How many loops the cluster's nodes have in all. */
     int loopCount();

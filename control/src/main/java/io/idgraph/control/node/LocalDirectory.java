@@ -23,9 +23,11 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +103,13 @@ public final class LocalDirectory implements Directory {
                 .filter(loop -> loop.isActive() && LoopIds.isFirst(loop.id()))
                 .map(NodeEntry::info)
                 .toList();
+    }
+
+    @Override
+    public Map<String, Long> diskIncarnations() {
+        return copy.catalog().nodes().stream()
+                .filter(loop -> !loop.isRetired() && LoopIds.isFirst(loop.id()))
+                .collect(Collectors.toMap(NodeEntry::id, NodeEntry::incarnation));
     }
 
     @Override
