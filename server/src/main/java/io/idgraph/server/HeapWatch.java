@@ -12,6 +12,11 @@ import java.util.function.LongSupplier;
 final class HeapWatch implements Runnable, AutoCloseable {
     private static final long PERIOD_MILLIS = 20;
 
+    /** Neither the heap nor the tables get pages faster, so a node with much room need not look at every period. */
+    private static final long GROWTH_BYTES_PER_PERIOD = 128 << 20;
+
+    private static final long PERIODS_PER_LOOK_MAX = 25;
+
     /** Compiled code, threads, the buffers of sockets and files, and what the heap can grow by between two looks. */
     private static final long OTHER_BYTES = 288 << 20;
 
@@ -50,12 +55,23 @@ final class HeapWatch implements Runnable, AutoCloseable {
 
     /** Not on the loop, since one long task of that can fill the heap, and so can the HTTP threads meanwhile. */
     void start() {
-        var _ = thread.scheduleWithFixedDelay(this, 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        thread.execute(this::keepLooking);
+    }
+
+    /** Until the next look. */
+    long restMillis() {
+        long room = memoryBytes - tableBytes.getAsLong() - heapBytes.getAsLong() - OTHER_BYTES;
+        return PERIOD_MILLIS * Math.clamp(room / GROWTH_BYTES_PER_PERIOD, 1, PERIODS_PER_LOOK_MAX);
+    }
+
+    private void keepLooking() {
+        run();
+        var _ = thread.schedule(this::keepLooking, restMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override
     public void close() {
-        thread.shutdown();
+        thread.shutdownNow();
     }
 
     @Override

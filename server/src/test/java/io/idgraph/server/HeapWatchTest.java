@@ -76,6 +76,17 @@ class HeapWatchTest {
     }
 
     @Test
+    void itLooksMoreOftenAsTheRoomShrinks() {
+        assertThat(watch.restMillis()).isEqualTo(500);
+
+        tableMebibytes = 3000;
+        assertThat(watch.restMillis()).isEqualTo(100);
+
+        tableMebibytes = 3600;
+        assertThat(watch.restMillis()).isEqualTo(20);
+    }
+
+    @Test
     void garbageIsCollectedWithoutTheLoop() {
         var collected = new CompletableFuture<Void>();
         var looks = new AtomicInteger();
