@@ -20,6 +20,10 @@ public final class GroupCommit {
     private static final int BEATS_PER_TICK = 6;
     private static final int TICKS_PER_COLLECTORS_TICK = 4;
     private static final int COLLECTORS_TICK_MILLIS = 96;
+    private static final int LEADS_PER_TICK = 6;
+
+    /** The time that the entries of a tick have to reach their followers, whose clocks may differ a little. */
+    private static final int TICK_OPENING_MILLIS = 3;
 
     /** Such a message has been gathered already. Holding it again saved no CPU, and cost a write 10 ms. */
     private static final int LARGE_MESSAGE_BYTES = 512;
@@ -111,6 +115,16 @@ public final class GroupCommit {
         return tick == 0 ? 0 : tick - Math.floorMod(loop.wallMillis(), tick);
     }
 
+    /** How long before their tick collectors' writes leave a gateway. It covers their trip, and the clocks' difference. */
+    public long collectorsLeadMillis() {
+        return collectorsTickMillis() / LEADS_PER_TICK;
+    }
+
+    /** Whether a tick has only just begun. No beat begins then, so one sync takes the entries of all the leaders. */
+    public boolean isTickOpening() {
+        return millisOfOpeningLeftIn(0) > 0;
+    }
+
     /** Runs the task at that step of the coming beat, or on a calm node as the next task. */
     public void at(Step step, Runnable task) {
         if (joinsBeat()) {
@@ -122,15 +136,19 @@ public final class GroupCommit {
 
     /** Like {@link Network#send}, at the end of the coming beat unless the message is large. */
     public void send(String node, Network.Lane lane, Parcel message) {
+        if (message.size() >= LARGE_MESSAGE_BYTES || !joinsBeat()) {
+            sendNow(node, lane, message);
+        } else {
+            peers.add(node);
+            held.add(new Held(node, lane, message));
+        }
+    }
+
+    /** For a message that must not miss its receiver's beat. Those that were held go first. */
+    public void sendNow(String node, Network.Lane lane, Parcel message) {
         peers.add(node);
-        if (!joinsBeat()) {
-            network.send(node, lane, message);
-            return;
-        }
-        held.add(new Held(node, lane, message));
-        if (message.size() >= LARGE_MESSAGE_BYTES) {
-            sendHeld();
-        }
+        sendHeld();
+        network.send(node, lane, message);
     }
 
     /** The log has been synced, and what waited for that has been sent. */
@@ -142,10 +160,17 @@ public final class GroupCommit {
         }
     }
 
+    private long millisOfOpeningLeftIn(long millis) {
+        long tick = collectorsTickMillis();
+        long opening = Math.min(TICK_OPENING_MILLIS, periodMillis);
+        return tick == 0 ? 0 : Math.max(0, opening - Math.floorMod(loop.wallMillis() + millis, tick));
+    }
+
     private boolean joinsBeat() {
         if (!isUnderWay && periodMillis() > 0) {
             isUnderWay = true;
-            loop.schedule(Math.max(0, lastBeatAt + periodMillis - loop.millis()), this::begin);
+            long millis = Math.max(0, lastBeatAt + periodMillis - loop.millis());
+            loop.schedule(millis + millisOfOpeningLeftIn(millis), this::begin);
         }
         return isUnderWay;
     }

@@ -74,23 +74,35 @@ final class Proposer {
         collectors.callBegan(loop.millis());
         Futures.whenDone(proposal.result(), (_, _) -> collectors.callEnded());
         long millis = Math.min(beat.millisUntilCollectorsTick(), call.terms().patienceMillis() / 2);
-        if (millis == 0 || lingering.size() >= collectors.estimate()) {
+        // Calls that their gateways have held come all at once, and seem to be all that there are.
+        boolean isTickNear = millis <= beat.collectorsLeadMillis() + 1;
+        if (millis == 0 || (lingering.size() >= collectors.estimate() && !isTickNear)) {
             endLinger();
         } else if (loop.millis() + millis < dueAt) {
             dueAt = loop.millis() + millis;
             linger.cancel();
-            linger = loop.schedule(millis, this::endLinger);
+            linger = loop.schedule(millis, this::proposeAtTick);
         }
         return proposal.result();
     }
 
+    /** It does not wait for the beat, which would cost its followers a sync of their own. */
+    private void proposeAtTick() {
+        release();
+        flushIfDue();
+    }
+
     private void endLinger() {
+        release();
+        scheduleFlush();
+    }
+
+    private void release() {
         linger.cancel();
         lingering.forEach(each -> waiting.add(each.proposal()));
         lingering.clear();
         bytesLingering = 0;
         dueAt = Long.MAX_VALUE;
-        scheduleFlush();
     }
 
     private <R> CompletableFuture<R> enqueue(int bytesMax, Consumer<ByteWriter> command) {
@@ -104,14 +116,23 @@ final class Proposer {
     }
 
     private void scheduleFlush() {
-        if (!flushScheduled && !waiting.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT_MAX) {
+        if (!flushScheduled && mayFlush()) {
             flushScheduled = true;
-            beat.at(GroupCommit.Step.PROPOSE, this::flush);
+            beat.at(GroupCommit.Step.PROPOSE, () -> {
+                flushScheduled = false;
+                flushIfDue();
+            });
         }
     }
 
-    private void flush() {
-        flushScheduled = false;
+    private boolean mayFlush() {
+        return !waiting.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT_MAX;
+    }
+
+    private void flushIfDue() {
+        if (!mayFlush()) {
+            return;
+        }
         List<Proposal<?>> proposals = new ArrayList<>();
         int bytes = 0;
         while (bytes < ENTRY_BYTES_WANTED && !waiting.isEmpty()) {

@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Times one replica as it runs committed entries, by its thread's CPU time. Not a test: run it with the test class
- * path, a node's JVM options, and {@code field}, {@code varied} or {@code full}.
+ * path, a node's JVM options, and {@code field}, {@code varied}, {@code whole} or {@code full}. {@code whole} is what one
+ * of twelve loops runs at 400,000 events a second, if no tenant is spread.
  */
 final class ApplyBenchmark {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -34,8 +35,14 @@ final class ApplyBenchmark {
     /** Making the next ones empties the core's caches, as a node's other work does. */
     private static final int BATCHES_PER_ENTRY = 4;
 
+    /** With whole tenants on twelve shards, an entry has a twelfth of each of a tick's sixteen requests. */
+    private static final int WHOLE_BATCH = 208;
+
+    private static final int WHOLE_BATCHES_PER_ENTRY = 16;
+    private static final int SHARDS_PER_LOOP = 3;
+
     private static final int SPREAD_TENANTS = 24;
-    private static final int ROUNDS = 5;
+    private static final int ROUNDS = Integer.getInteger("rounds", 5);
     private static final int EVENTS_PER_ROUND = 500_000;
 
     private record Visit(int tenant, List<Identifier> identifiers) {}
@@ -46,8 +53,10 @@ final class ApplyBenchmark {
     private final List<byte[]> committed = new ArrayList<>();
     private final boolean isFull;
     private final boolean isVaried;
+    private final boolean isWhole;
     private final int[] peopleUpTo;
     private final List<Visit> visits = new ArrayList<>();
+    private int entries;
     private long ts = 1_767_225_600_000L;
     private long events;
     private long nanos;
@@ -56,9 +65,13 @@ final class ApplyBenchmark {
     private ApplyBenchmark(String traffic) {
         isFull = traffic.equals("full");
         isVaried = traffic.equals("varied");
-        double[] weights = (isFull ? IntStream.range(0, 24) : IntStream.range(SPREAD_TENANTS, 2_400))
-                .mapToDouble(rank -> Math.pow(rank + 1, -1.06))
-                .toArray();
+        isWhole = traffic.equals("whole");
+        IntStream ranks = switch (traffic) {
+            case "full" -> IntStream.range(0, 24);
+            case "whole" -> IntStream.range(0, 600).map(tenant -> 4 + tenant % 200 * 12 + tenant / 200);
+            default -> IntStream.range(SPREAD_TENANTS, 2_400);
+        };
+        double[] weights = ranks.mapToDouble(rank -> Math.pow(rank + 1, -1.06)).toArray();
         Arrays.parallelPrefix(weights, Double::sum);
         peopleUpTo = Arrays.stream(weights)
                 .mapToInt(upTo -> (int) Math.round(upTo / weights[weights.length - 1] * PEOPLE))
@@ -113,13 +126,13 @@ final class ApplyBenchmark {
 
     private byte[] mixedBatch() {
         Map<Integer, List<Event>> parts = new LinkedHashMap<>();
-        while (visits.size() < (isVaried ? 150_000 : 11_000)) {
-            visits.add(newVisit());
+        while (visits.size() < (isVaried ? 150_000 : isWhole ? 30_000 : 11_000)) {
+            visits.add(newVisit(visits.size()));
         }
-        for (int i = 0; i < MIXED_BATCH; i++) {
-            int slot = random.nextInt(visits.size());
+        for (int i = 0; i < (isWhole ? WHOLE_BATCH : MIXED_BATCH); i++) {
+            int slot = random.nextInt(visits.size() / shards()) * shards() + entries % shards();
             if (random.nextInt(10) == 0) {
-                visits.set(slot, newVisit());
+                visits.set(slot, newVisit(slot));
             }
             Visit visit = visits.get(slot);
             boolean unlinks = isVaried && visit.identifiers.size() > 1 && random.nextInt(1_000) == 0;
@@ -129,8 +142,13 @@ final class ApplyBenchmark {
         return shard.entryOf(parts);
     }
 
-    private Visit newVisit() {
-        int known = random.nextInt(PEOPLE);
+    /** Each has its own tenants and slots of visits, though one replica runs them all. */
+    private int shards() {
+        return isWhole ? SHARDS_PER_LOOP : 1;
+    }
+
+    private Visit newVisit(int slot) {
+        int known = random.nextInt(PEOPLE / shards()) + slot % shards() * (PEOPLE / shards());
         long person = random.nextInt(100) < 40 ? random.nextLong() >>> 1 : known;
         boolean usesOldBrowser = isVaried && random.nextInt(100) < 5;
         Identifier cookie = cookie(known, usesOldBrowser ? 0 : random.nextLong());
@@ -161,7 +179,7 @@ final class ApplyBenchmark {
 
     private void time(byte[] entry) {
         committed.add(entry);
-        if (committed.size() == BATCHES_PER_ENTRY) {
+        if (committed.size() == (isWhole ? WHOLE_BATCHES_PER_ENTRY : BATCHES_PER_ENTRY)) {
             runCommitted();
         }
     }
@@ -174,6 +192,7 @@ final class ApplyBenchmark {
         nanos += THREADS.getCurrentThreadCpuTime();
         allocated += THREADS.getCurrentThreadAllocatedBytes();
         committed.clear();
+        entries++;
         shard.letDiskCatchUp();
     }
 

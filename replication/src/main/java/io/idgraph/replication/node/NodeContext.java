@@ -66,7 +66,9 @@ public record NodeContext(
 
     public void send(String node, int group, Message message) {
         Parcel bytes = new Envelope(group, store.run(), message).encode();
-        if (message instanceof Message.Append || message instanceof Message.Appended) {
+        if (message instanceof Message.Append append && !append.entries().isEmpty()) {
+            platform.beat().sendNow(node, Network.Lane.REPLICATION, bytes);
+        } else if (message instanceof Message.Append || message instanceof Message.Appended) {
             platform.beat().send(node, Network.Lane.REPLICATION, bytes);
         } else if (message instanceof Message.Probe
                 || message instanceof Message.ProbeAck

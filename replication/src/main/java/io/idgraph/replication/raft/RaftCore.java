@@ -1,5 +1,6 @@
 package io.idgraph.replication.raft;
 
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.ReplicationSettings;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftCore {
     private final Loop loop;
+    private final GroupCommit beat;
     private final String self;
     private final NodeStore disk;
     private final GroupStore store;
@@ -52,6 +54,7 @@ public final class RaftCore {
     private final ElectionTimer electionTimer;
     private final RaftNodeImpl node;
     private final RaftState state;
+    private final RaftOrder order;
     private final long startId;
 
     private @Nullable AppendSender sender;
@@ -69,10 +72,12 @@ public final class RaftCore {
     public RaftCore(
             Platform platform, ReplicationSettings settings, NodeStore disk, GroupStore store, RaftOwner owner) {
         this.loop = platform.loop();
+        this.beat = platform.beat();
         this.self = platform.network().localNode();
         this.disk = disk;
         this.store = store;
         this.owner = owner;
+        this.order = new RaftOrder(store.id());
         this.startId = loop.random().nextLong();
         this.window = settings.windowEntries();
         this.heartbeatMillis = settings.heartbeatMillis();
@@ -317,6 +322,7 @@ public final class RaftCore {
         // MicroRaft logs what its tasks throw and carries on, so look for the damage that would leave.
         check(node.getStatus() != RaftNodeStatus.TERMINATED, "MicroRaft stopped");
         check(state.log().lastLogOrSnapshotIndex() == store.log().lastIndex(), "MicroRaft's log differs from ours");
+        order.check(store.log(), state.term(), state.commitIndex(), isLeader());
         store.commit(state.commitIndex(), window);
         owner.raftChanged();
         LeaderState leader = state.leaderState();
@@ -344,7 +350,7 @@ public final class RaftCore {
 
     private AppendSender currentSender() {
         if (sender == null || !sender.isCurrent()) {
-            sender = new AppendSender(loop, node, store, owner, forwardBytes);
+            sender = new AppendSender(loop, beat, node, store, owner, forwardBytes);
             syncRequestedIndex = 0;
         }
         return sender;

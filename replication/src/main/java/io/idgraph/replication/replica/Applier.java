@@ -278,6 +278,9 @@ final class Applier implements AppliedState {
                 break;
             }
             Entry entry = readBack.isEmpty() ? stored.cached() : readBack.removeFirst();
+            if (entry.term() < term || entry.term() != stored.term()) {
+                throw new IllegalStateException("entry " + stored.index() + " is out of order in group " + store.id());
+            }
             if (appliesUncommitted && index == certainIndex) {
                 target.beforeUncertainEntries(secondsOfLoss);
             }
