@@ -21,6 +21,7 @@ class PlantedReadBugsTest {
                         ReadBarrierTest.class,
                         LookupTest.class,
                         CallStormTest.class,
+                        DeparturesTest.class,
                         EpochMessagesTest.class,
                         OverlappingDeliveriesTest.class,
                         HopelessWritesTest.class))

@@ -122,6 +122,10 @@ public final class ShardWrite {
         return queued.cardinality() < parts;
     }
 
+    public boolean hasQueuedParts() {
+        return !queued.isEmpty();
+    }
+
     public boolean isQueued(int part) {
         return queued.get(part);
     }

@@ -27,6 +27,7 @@ import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.write.Departures;
 import io.idgraph.cluster.write.EventSender;
 import io.idgraph.cluster.write.SmallWrites;
 import io.idgraph.cluster.write.request.RequestIds;
@@ -79,6 +80,7 @@ public final class Gateway {
     private final Directory directory;
     private final HomeRouter router;
     private final EventSender events;
+    private final Departures departures;
     private final SmallWrites smallWrites;
 
     private final Descriptions descriptions;
@@ -114,6 +116,7 @@ public final class Gateway {
         descriptions = new Descriptions(loop, router);
         descriptions.watchForUpgrades(directory::level);
         events = new EventSender(router, descriptions, groups, requestIds, new ShardCredit(loop::millis));
+        departures = new Departures(loop, beat);
         smallWrites = new SmallWrites(loop, beat, router, events);
         policies = limit -> new PolicyWriter(loop, directory, router, requestIds, descriptions, limit);
         readers = new Readers(loop, beat, calls, directory, router, questions, shards);
@@ -257,7 +260,9 @@ public final class Gateway {
             }
             beat.countWrites(write.parts());
             long patience = Math.clamp(answerMillis / 2, 0, PATIENCE_MILLIS_MAX);
-            events.send(write, new WriteCall.Terms(patience, true, false), deadline());
+            long deadline = deadline();
+            departures.add(
+                    write, patience, left -> events.send(write, new WriteCall.Terms(left, true, false), deadline));
         }
 
         @Override

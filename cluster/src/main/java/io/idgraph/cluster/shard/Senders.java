@@ -4,7 +4,7 @@ package io.idgraph.cluster.shard;
  * Estimates how many collectors write to a shard, as the most of their calls that were lately under way at once. Once that many
  * linger, no other is likely to come before they are answered. Senders that do not wait for answers keep raising the estimate.
  */
-final class Senders {
+public final class Senders {
     private static final long WINDOW_MILLIS = 250;
 
     private int underWay;
@@ -12,7 +12,7 @@ final class Senders {
     private int most;
     private int mostBefore;
 
-    void callBegan(long nowMillis) {
+    public void callBegan(long nowMillis) {
         long current = Math.floorDiv(nowMillis, WINDOW_MILLIS);
         if (current != window) {
             mostBefore = current == window + 1 ? most : 0;
@@ -23,11 +23,11 @@ final class Senders {
         most = Math.max(most, underWay);
     }
 
-    void callEnded() {
+    public void callEnded() {
         underWay--;
     }
 
-    int estimate() {
+    public int estimate() {
         return Math.max(most, mostBefore);
     }
 }

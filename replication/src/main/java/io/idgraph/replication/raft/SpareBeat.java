@@ -1,9 +1,9 @@
 package io.idgraph.replication.raft;
 
-import io.idgraph.replication.model.Entry;
 import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.model.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
