@@ -67,6 +67,11 @@ public interface Guide {
         return false;
     }
 
+    /** Whether all peers keep the frames of a checkpoint that come before they have asked for them. */
+    default boolean maySendFramesAhead() {
+        return false;
+    }
+
     /** The time that most nodes agree on, if that is known. */
     default OptionalLong agreedMillis() {
         return OptionalLong.empty();

@@ -134,6 +134,11 @@ final class TestCluster {
             }
 
             @Override
+            public boolean maySendFramesAhead() {
+                return true;
+            }
+
+            @Override
             public boolean mayTellOfStarving() {
                 return true;
             }

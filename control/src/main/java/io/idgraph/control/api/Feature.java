@@ -37,6 +37,9 @@ public enum Feature {
     /** A follower tells its leader when it is starved of CPU, and a leader that is hands over by itself. */
     STARVED_FITNESS(Levels.THIRD),
 
+    /** A checkpoint's frames are sent ahead of the requests for them, so a copy is not bound by round trips. */
+    FRAMES_AHEAD(Levels.THIRD),
+
     /** A lookup can list members by type and recency, and a key can be limited to some types. */
     TYPED_LOOKUPS(Levels.THIRD),
 

@@ -114,6 +114,11 @@ public final class CatalogGuide implements Guide {
     }
 
     @Override
+    public boolean maySendFramesAhead() {
+        return Feature.FRAMES_AHEAD.isOnAt(identity.current());
+    }
+
+    @Override
     public boolean mayTellOfStarving() {
         return Feature.STARVED_FITNESS.isOnAt(identity.current());
     }

@@ -5,9 +5,11 @@ import io.idgraph.replication.model.Message.CheckpointChunk;
 import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.wire.ByteReader;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Pulls a checkpoint from another replica, at the node's pace. One frame is on the wire while the last is written. */
+/** Pulls a checkpoint from another replica, at the node's pace. It asks for each frame, though the source may have sent it already. */
 final class CheckpointFetch {
     private static final int GIVE_UP_AFTER_SILENCES = 3;
 
@@ -21,6 +23,9 @@ final class CheckpointFetch {
     private final String source;
     private final long minIndex;
     private final long beganAt;
+
+    /** By offset. */
+    private final Map<Long, CheckpointChunk> early = new HashMap<>();
 
     private @Nullable CheckpointWriter writer;
     private long fileId;
@@ -56,6 +61,10 @@ final class CheckpointFetch {
             awaitingChunk = true;
             firstAskedAt = context.now();
             ask();
+            CheckpointChunk waiting = early.remove(offset);
+            if (waiting != null) {
+                received(source, waiting);
+            }
         }
     }
 
@@ -73,18 +82,25 @@ final class CheckpointFetch {
     }
 
     void received(String node, CheckpointChunk chunk) {
-        if (over || !awaitingChunk || !node.equals(source) || chunk.offset() != offset) {
+        long ahead = chunk.offset() - offset;
+        if (over || !node.equals(source) || (writer != null && chunk.fileId() != fileId) || ahead < 0) {
             return;
         }
+        boolean isAwaited = awaitingChunk && ahead == 0;
         if (writer == null) {
-            begin(chunk);
-        } else if (chunk.fileId() == fileId) {
+            if (isAwaited) {
+                begin(chunk);
+            }
+        } else if (isAwaited) {
             take(writer, chunk);
+        } else if (ahead <= CheckpointServer.BYTES_AHEAD) {
+            early.put(chunk.offset(), chunk);
         }
     }
 
     void cancel() {
         over = true;
+        early.clear();
         if (writer != null) {
             writer.close();
         }

@@ -27,9 +27,32 @@ final class CheckpointServer {
     static final int IDLE_SILENCES_MAX = 10;
     private static final int NEW_CHECKPOINT_SILENCES = 5;
 
-    /** @param writer of a file that was a draft as it was opened */
-    private record Download(
-            CheckpointReader reader, @Nullable CheckpointWriter writer, long usedAtMillis) {}
+    /** Frames that begin this far beyond the one asked for are sent too, which allows 100 MB/s at a round trip of 10 ms. */
+    static final int BYTES_AHEAD = 1 << 20;
+
+    private static final long NO_OFFSET = -1;
+    private static final long ALL_SENT = Long.MAX_VALUE;
+
+    private static final class Download {
+        final CheckpointReader reader;
+
+        /** Of a file that was a draft as it was opened. */
+        final @Nullable CheckpointWriter writer;
+
+        long usedAtMillis;
+
+        /** The offsets of the furthest frame that was asked for, of the next to send, and of the one that is being read. */
+        long asked = NO_OFFSET;
+
+        long next;
+        long reading = NO_OFFSET;
+
+        Download(CheckpointReader reader, @Nullable CheckpointWriter writer) {
+            this.reader = reader;
+            this.writer = writer;
+            next = reader.firstOffset();
+        }
+    }
 
     private final NodeContext context;
     private final GroupStore store;
@@ -65,14 +88,19 @@ final class CheckpointServer {
             return;
         }
         Download download = downloads.get(node);
-        if (download == null || download.reader().fileId() != fetch.fileId()) {
+        if (download == null || download.reader.fileId() != fetch.fileId() || fetch.offset() < download.asked) {
             return;
         }
-        if (download.writer() == null) {
-            sendFrame(node, download, fetch.offset());
-        } else {
-            download.writer().whenReadable(fetch.offset(), () -> sendFrame(node, download, fetch.offset()));
+        // A second request for a frame means that it was lost.
+        if (fetch.offset() == download.asked || fetch.offset() > download.next) {
+            download.next = fetch.offset();
+            download.reading = NO_OFFSET;
         }
+        if (fetch.offset() > download.asked) {
+            keep(node, download, fetch.offset() - Math.max(download.asked, download.reader.firstOffset()));
+        }
+        download.asked = fetch.offset();
+        sendMore(node, download);
     }
 
     /** To be called once a draft may be opened. */
@@ -83,17 +111,34 @@ final class CheckpointServer {
     void heartbeat() {
         long oldest = context.now() - IDLE_SILENCES_MAX * context.settings().silenceMillis();
         downloads.entrySet().stream()
-                .filter(download -> download.getValue().usedAtMillis() < oldest)
+                .filter(download -> download.getValue().usedAtMillis < oldest)
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::end);
     }
 
+    private void sendMore(String node, Download download) {
+        long offset = download.next;
+        int ahead = context.guide().maySendFramesAhead() ? BYTES_AHEAD : 0;
+        if (offset > download.asked + ahead || offset == download.reading) {
+            return;
+        }
+        download.reading = offset;
+        if (download.writer == null) {
+            sendFrame(node, download, offset);
+        } else {
+            download.writer.whenReadable(offset, () -> sendFrame(node, download, offset));
+        }
+    }
+
     private void sendFrame(String node, Download download, long offset) {
-        CheckpointReader reader = download.reader();
+        CheckpointReader reader = download.reader;
         Consumer<byte[]> sendOn = frame -> {
-            if (isServing(node, reader)) {
-                send(node, download, offset, CheckpointReader.offsetAfter(offset, frame), frame);
+            if (isServing(node, reader) && offset == download.next) {
+                long after = CheckpointReader.offsetAfter(offset, frame);
+                download.next = frame.length == 0 ? ALL_SENT : after;
+                send(node, download, offset, after, frame);
+                sendMore(node, download);
             }
         };
         context.store().io().run(() -> reader.readFrame(offset), sendOn, failure -> {
@@ -105,7 +150,7 @@ final class CheckpointServer {
 
     private boolean isServing(String node, CheckpointReader reader) {
         Download download = downloads.get(node);
-        return download != null && download.reader().equals(reader);
+        return download != null && download.reader.equals(reader);
     }
 
     private void failed(String node, long index, IOException cause) {
@@ -165,7 +210,7 @@ final class CheckpointServer {
         Consumer<CheckpointReader> sendHead = reader -> {
             opening.remove(node);
             byte[] position = reader.position().write(new ByteWriter()).toBytes();
-            send(node, new Download(reader, writer, context.now()), 0, reader.firstOffset(), position);
+            send(node, new Download(reader, writer), 0, reader.firstOffset(), position);
         };
         context.store().io().await(CheckpointReader.open(context.store(), file, store.id()), sendHead, failure -> {
             opening.remove(node);
@@ -174,15 +219,20 @@ final class CheckpointServer {
     }
 
     private void send(String node, Download download, long offset, long nextOffset, byte[] frame) {
-        downloads.put(node, new Download(download.reader(), download.writer(), context.now()));
-        leases.renew(node, download.reader().position().index(), frame.length);
-        context.send(node, store.id(), new CheckpointChunk(download.reader().fileId(), offset, nextOffset, frame));
+        keep(node, download, 0);
+        context.send(node, store.id(), new CheckpointChunk(download.reader.fileId(), offset, nextOffset, frame));
+    }
+
+    private void keep(String node, Download download, long fetchedBytes) {
+        download.usedAtMillis = context.now();
+        downloads.put(node, download);
+        leases.renew(node, download.reader.position().index(), fetchedBytes);
     }
 
     private void end(String node) {
         Download download = downloads.remove(node);
         if (download != null) {
-            download.reader().close();
+            download.reader.close();
         }
     }
 }
