@@ -40,8 +40,16 @@ final class Phones {
 
     /** Null if the spelling is no whole number. Without a region, only one with a country code converts. */
     static @Nullable String toE164(String spelling, @Nullable String region) {
+        if (lacksCountry(spelling, region)) {
+            return null;
+        }
         String common = byPlan(spelling, region);
         return common != null ? common : byLibrary(spelling, region);
+    }
+
+    /** The library refuses these with an exception, which costs as much as ten events. */
+    private static boolean lacksCountry(String spelling, @Nullable String region) {
+        return region == null && spelling.indexOf('+') < 0 && spelling.indexOf('\uFF0B') < 0;
     }
 
     /** Null unless it is an ordinary number, in plain digits and punctuation. */

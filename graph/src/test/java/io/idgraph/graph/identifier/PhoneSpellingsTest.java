@@ -65,6 +65,21 @@ class PhoneSpellingsTest {
         assertThat(converted).isGreaterThan(30_000);
     }
 
+    @Test
+    void withoutARegionTheLibraryConvertsNothingThatLacksAPlus() {
+        var random = new Random(1);
+        List<String> starts = List.of("", "0", "00", "011", "tel:", "(", "+", " +", "tel:+", "\uFF0B", "(+");
+        int converted = 0;
+        for (int i = 0; i < 5_000; i++) {
+            var spelling = new StringBuilder(starts.get(i % starts.size())).append(i % 2 == 0 ? "44 7" : "1-4");
+            random.ints(7 + random.nextInt(4), 0, 10).forEach(spelling::append);
+            String number = Phones.toE164(spelling.toString(), null);
+            assertThat(number).as("%s", spelling).isEqualTo(Phones.byLibrary(spelling.toString(), null));
+            converted += number == null ? 0 : 1;
+        }
+        assertThat(converted).isGreaterThan(300);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "GB, 07700 900123",
