@@ -37,7 +37,8 @@ async function splitByOutage(nodes: Nodes, tenants: Clients[]): Promise<{ victim
 }
 
 test("five nodes through faults while each takes small writes for hundreds of tenants", async (context) => {
-  const nodes = await Nodes.start(5, 5, ["--events-kept=20000000"]);
+  // A surge lasts until its node is back, and a warm-up would make the record several times as long.
+  const nodes = await Nodes.start(5, 5, ["--events-kept=20000000", "--warm-up=0"]);
   const trial = await Trial.begin(context, nodes, 250);
   const tallies = await Promise.all(
     times(TALLIED_TENANTS, (index) => trial.addTally(`tally-${index}`, { partitions: index < 8 ? 3 : 1 })),

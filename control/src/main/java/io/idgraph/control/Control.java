@@ -283,6 +283,11 @@ public final class Control {
         readiness.startOnlyOnce(listens);
     }
 
+    /** The same for as long as the source gives a reason. */
+    public void holdWhile(Supplier<@Nullable String> reason) {
+        readiness.holdWhile(reason);
+    }
+
     /** Sends clients and leaderships elsewhere, for the rest of this process's life. */
     public void leave() {
         readiness.leave();

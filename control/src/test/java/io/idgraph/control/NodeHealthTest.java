@@ -85,6 +85,22 @@ class NodeHealthTest {
     }
 
     @Test
+    void aNodeThatIsHeldIsNeitherReadyNorListedAsUp() {
+        var isCold = new AtomicBoolean(true);
+        world.machine("n2").kill();
+        cluster.start("n2");
+        cluster.control("n2").holdWhile(() -> isCold.get() ? "cold" : null);
+
+        world.runFor(20_000);
+        assertThat(health("n2").whyNotReady()).isEqualTo("cold");
+        cluster.awaitView("n0", 1_000, view -> BareCluster.count(view, ClusterView.State.RECOVERING) == 1);
+
+        isCold.set(false);
+        cluster.awaitView("n0", 5_000, view -> BareCluster.count(view, ClusterView.State.UP) == 3);
+        assertThat(health("n2").isReady()).isTrue();
+    }
+
+    @Test
     void anEmptyNodeThatIsReadyIsStillRecoveringUntilItHasItsCopies() {
         world.runFor(10_000);
         world.machine("n2").kill();

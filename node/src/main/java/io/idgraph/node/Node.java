@@ -47,6 +47,7 @@ import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.read.Publisher;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.LoadReport;
+import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
@@ -84,6 +85,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's protocol code, put together and started. It runs until its loop stops. */
 public final class Node {
@@ -280,8 +282,9 @@ public final class Node {
     }
 
     /** See {@link Control#startOnlyOnce}. Call it in the task that made the node. */
-    public void startOnlyOnce(BooleanSupplier listens) {
+    public void startOnlyOnce(BooleanSupplier listens, Supplier<@Nullable String> whyCold) {
         control.startOnlyOnce(listens);
+        control.holdWhile(whyCold);
     }
 
     /** Begins an orderly stop: the node is no longer ready, and hands over what it leads. It still serves. */
@@ -383,6 +386,11 @@ public final class Node {
 
     public EpochCounts epochCounts() {
         return epochCounts;
+    }
+
+    /** Of the entries that the present replicas have applied since they were opened. */
+    public long appliedBytes() {
+        return shards.all().stream().mapToLong(Shard::appliedBytes).sum();
     }
 
     public long graphBytes() {

@@ -53,13 +53,14 @@ public final class NodeProcess implements AutoCloseable {
     private final Siblings siblings = new Siblings();
     private final Metrics metrics = new Metrics();
     private final HttpListener listener;
+    private final @Nullable WarmUpGate gate;
     private volatile boolean listens;
     private final CountDownLatch closed = new CountDownLatch(1);
 
     private @Nullable HeapWatch heapWatch;
     private volatile @Nullable IOException failure;
 
-    private NodeProcess(NodeOptions options, NodeCredentials credentials) {
+    private NodeProcess(NodeOptions options, NodeCredentials credentials, @Nullable WarmUp warmUp) {
         this.options = options;
         this.credentials = credentials;
         settings = options.settings().withSharedDisk();
@@ -68,6 +69,7 @@ public final class NodeProcess implements AutoCloseable {
                 .limit(Math.max(options.loops(), directories.count()))
                 .toList();
         serving = loops.stream().map(NodeLoop::new).toList();
+        gate = warmUp == null ? null : new WarmUpGate(options.id(), running, warmUp);
         listener = new HttpListener(loops, HttpLimits.forMemory(options.memoryBytes()));
     }
 
@@ -123,11 +125,16 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node listens. It is ready later, when it has joined its cluster. */
     public static NodeProcess start(NodeOptions options) throws IOException {
+        return start(options, null);
+    }
+
+    /** The same. If the node finds its shards busy, it is ready only after the warm-up. */
+    public static NodeProcess start(NodeOptions options, @Nullable WarmUp warmUp) throws IOException {
         var credentials = new NodeCredentials(options);
         if (!options.noteDirectory().equals(FileDisk.SHARED_MEMORY)) {
             FileDisk.checkNoteDirectory(options.noteDirectory());
         }
-        NodeProcess process = new NodeProcess(options, credentials);
+        NodeProcess process = new NodeProcess(options, credentials, warmUp);
         try {
             process.open();
         } catch (IOException | RuntimeException e) {
@@ -180,6 +187,9 @@ public final class NodeProcess implements AutoCloseable {
         if (closed.getCount() == 0) {
             return;
         }
+        if (gate != null) {
+            gate.close();
+        }
         if (heapWatch != null) {
             heapWatch.close();
         }
@@ -202,6 +212,9 @@ public final class NodeProcess implements AutoCloseable {
                 first.loop(), options.id(), options.peer(), options.advertisedPeer(), credentials.first());
         for (NodeLoop loop : serving) {
             startNext(loop, serving.size(), network);
+        }
+        if (gate != null) {
+            gate.start();
         }
         first.loop()
                 .execute(() -> first.loop().every(Node.LOOPS_CHECK_MILLIS, () -> {
@@ -296,7 +309,7 @@ public final class NodeProcess implements AutoCloseable {
                 JvmMemory.usableBytes(options.memoryBytes()));
         try {
             var node = new Node(platform, whole.loop(index, count), options.seeds(), settings, siblings);
-            node.startOnlyOnce(() -> listens);
+            node.startOnlyOnce(() -> listens, gate == null ? () -> null : gate::whyClosed);
             return node;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

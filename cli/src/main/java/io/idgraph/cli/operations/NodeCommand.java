@@ -14,10 +14,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -146,15 +143,12 @@ public final class NodeCommand implements Callable<Integer> {
                     "How long to serve on after SIGTERM has failed /readyz, for a load balancer to notice. Default: 0")
     private int stopDelaySeconds;
 
-    // It cuts the waits of a rolling restart under load from seconds to tenths. It is off because the node is away for
-    // that
-    // much longer, which is wrong after a crash. See journal/rolling-restart.md.
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            description = "First run a scratch cluster under made-up traffic for this long, so that the node is fast"
-                    + " when it first leads. For restarts under load. Default: 0")
-    private int warmUpSeconds;
+            description = "How long a node that rejoins a busy cluster practises on made-up traffic, before it takes"
+                    + " leaderships and clients. With 0 it never does. Default: ${DEFAULT-VALUE}")
+    private int warmUpSeconds = 20;
 
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
     private boolean plainHttp;
@@ -185,10 +179,11 @@ public final class NodeCommand implements Callable<Integer> {
         }
         TrainedClasses.initialise();
         NodeOptions checked = options.build();
-        if (warmUpSeconds != 0) {
-            warmUp(checked);
+        if (warmUpSeconds < 0) {
+            throw new IllegalArgumentException("--warm-up must not be negative");
         }
-        NodeProcess node = NodeProcess.start(checked);
+        var warmUp = new ScratchWarmUp(checked, Duration.ofSeconds(warmUpSeconds));
+        NodeProcess node = NodeProcess.start(checked, warmUpSeconds == 0 ? null : warmUp);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(Duration.ofSeconds(stopDelaySeconds))));
         node.awaitClose();
         return Exit.OK;
@@ -199,20 +194,6 @@ public final class NodeCommand implements Callable<Integer> {
         // The JVM reads these once, at its first lookup.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    }
-
-    private void warmUp(NodeOptions options) throws InterruptedException {
-        if (warmUpSeconds < 0 || options.memoryBytes() < WarmUp.MEMORY_BYTES_MIN) {
-            throw new IllegalArgumentException("--warm-up must not be negative, and needs 1 GiB of memory");
-        }
-        Logger log = LoggerFactory.getLogger(WarmUp.class);
-        log.info("Warming up. Until that is over, this log is of a scratch cluster");
-        try {
-            WarmUp.run(options, Duration.ofSeconds(warmUpSeconds));
-            log.info("The warm-up is over");
-        } catch (IOException | ExecutionException | RuntimeException e) {
-            log.warn("The warm-up failed, so the node starts without it: {}", e.toString());
-        }
     }
 
     private NodeSettings tuned(NodeSettings defaults) {

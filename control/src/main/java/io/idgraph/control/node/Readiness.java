@@ -42,6 +42,7 @@ public final class Readiness implements NodeHealth {
     private volatile boolean leaving;
     private volatile boolean isStarved;
     private BooleanSupplier listens = () -> true;
+    private Supplier<@Nullable String> hold = () -> null;
     private Supplier<List<Problem>> diskProblems = List::of;
     private boolean warm;
     private long catchUpEnd;
@@ -66,13 +67,17 @@ public final class Readiness implements NodeHealth {
         this.listens = listens;
     }
 
+    public void holdWhile(Supplier<@Nullable String> reason) {
+        hold = reason;
+    }
+
     public void leave() {
         leaving = true;
     }
 
     /** Whether the node may be given leaderships and replicas. */
     public boolean isSteady() {
-        return warm && !leaving;
+        return warm && !leaving && hold.get() == null;
     }
 
     @Override
@@ -138,6 +143,10 @@ public final class Readiness implements NodeHealth {
                 return "this node is starting";
             }
             warm = true;
+        }
+        String held = hold.get();
+        if (held != null) {
+            return held;
         }
         // When shared storage hangs, a balancer has no better node for the reads that still work.
         if (replicas.hasFailedDisk() && heartbeats.wasAnsweredWithin(LEADERLESS_MILLIS) && heartbeats.isAnyNodeUp()) {

@@ -4,12 +4,10 @@ import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FreePorts;
 import io.idgraph.server.NodeOptions;
 import io.idgraph.server.NodeProcess;
-import io.idgraph.testkit.field.FieldBench;
-import io.idgraph.testkit.field.FieldLoad;
-import io.idgraph.testkit.history.Violations;
+import io.idgraph.server.WarmUp;
+import io.idgraph.testkit.field.Practice;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.nodes.Disks;
-import io.idgraph.testkit.traffic.FieldTraffic;
 import io.idgraph.testkit.traffic.Population;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,75 +20,84 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Has the JVM compile a leader's code before the node leads, by running a scratch cluster in this process. A follower never
- * runs that code, and it is too widely spread to rehearse piece by piece. See journal/rolling-restart.md.
+ * Runs a scratch cluster in this process. A follower never runs a leader's code, and that is too widely spread to rehearse
+ * piece by piece. See journal/warm-rejoin.md.
  */
-final class WarmUp implements AutoCloseable {
-    /** The scratch cluster and its drivers take half of this. */
-    static final long MEMORY_BYTES_MIN = 1L << 30;
-
+final class ScratchWarmUp implements WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(ScratchWarmUp.class);
     private static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
     private static final List<String> NODES = List.of("warm-up-a", "warm-up-b", "warm-up-c");
-    private static final Population POPULATION = new Population(1, "t", 200, 4_000);
-    private static final int SPREAD_TENANTS = 12;
+    private static final Population POPULATION = new Population(1, "t", 100, 2_000);
     private static final int EVENTS_PER_SECOND = 10_000;
-    private static final int LOOKUPS_PER_SECOND = 1_000;
+    private static final Duration ROUND = Duration.ofSeconds(2);
     private static final Duration FOUNDING = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(20);
 
+    /** A second one brings the code by which loops work together. */
+    private static final int LOOPS_MAX = 2;
+
+    private final NodeOptions real;
+    private final Duration traffic;
     private final Path directory;
     private final List<NodeOptions> options = new ArrayList<>();
     private final List<NodeProcess> nodes = new ArrayList<>();
 
-    private WarmUp(Path directory) throws IOException {
-        this.directory = directory;
-        deleteDirectory(); // An earlier start may have been killed.
+    ScratchWarmUp(NodeOptions real, Duration traffic) {
+        this.real = real;
+        this.traffic = traffic;
+        directory = real.dataDirectory().resolve("warm-up");
     }
 
-    static void run(NodeOptions real, Duration traffic) throws IOException, InterruptedException, ExecutionException {
-        try (var cluster = new WarmUp(real.dataDirectory().resolve("warm-up"));
-                Api api = cluster.start(real);
-                var driver = Executors.newSingleThreadExecutor()) {
-            var bench = new FieldBench(api, POPULATION, FieldTraffic.Mix.VARIED, _ -> {});
-            bench.backfill(SPREAD_TENANTS);
-            var load = new FieldLoad(
-                    new FieldLoad.Writes(EVENTS_PER_SECOND, FieldLoad.Shape.MIXED),
-                    new FieldLoad.Lookups(LOOKUPS_PER_SECOND, true, FieldLoad.Way.ROUTED),
-                    new FieldLoad.Schedule(0, 1, null, Duration.ZERO, traffic));
-            var sent = driver.submit(() -> bench.run(load, 0, new Violations()));
-            cluster.restartLastNode(traffic.dividedBy(5));
-            sent.get();
+    @Override
+    public void run(BooleanSupplier isWanted) {
+        try {
+            practise(isWanted);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The warm-up failed, so the node goes on without it: {}", e.toString());
         }
         System.gc(); // Only this gives their tables back to the system.
     }
 
     @Override
-    public void close() throws IOException {
-        nodes.forEach(NodeProcess::close);
-        nodes.clear();
-        deleteDirectory();
-    }
-
-    private void deleteDirectory() throws IOException {
+    public void deleteFiles() throws IOException {
         if (Files.exists(directory)) {
             Disks.delete(directory);
         }
     }
 
-    /** The JVM discards compiled code when it first takes a new branch, as for a handover or a peer that comes and goes. */
-    private void restartLastNode(Duration pause) throws IOException, InterruptedException {
-        Thread.sleep(pause);
-        nodes.removeLast().stop(Duration.ZERO);
-        Thread.sleep(pause);
-        nodes.add(NodeProcess.start(options.getLast()));
+    void practise(BooleanSupplier isWanted) throws IOException {
+        try (var _ = new MutedLog()) {
+            try (Api api = start()) {
+                var practice = new Practice(api, POPULATION, EVENTS_PER_SECOND, _ -> {});
+                long end = System.nanoTime() + traffic.toNanos();
+                for (int round = 0; end - System.nanoTime() > 0 && isWanted.getAsBoolean(); round++) {
+                    if (round == 1) {
+                        restartLastNode();
+                    }
+                    practice.runRound(ROUND);
+                }
+            } finally {
+                nodes.forEach(NodeProcess::close);
+                nodes.clear();
+                deleteFiles();
+            }
+        }
     }
 
-    private Api start(NodeOptions real) throws IOException {
+    /** It takes its leaderships back during the next rounds, as the real node is about to. */
+    private void restartLastNode() throws IOException {
+        nodes.removeLast().stop(Duration.ZERO);
+        nodes.add(NodeProcess.start(options.getLast()));
+        awaitReady();
+    }
+
+    private Api start() throws IOException {
         String key = ClusterCredentials.create(directory).adminKey();
         Map<String, Integer> ports = new TreeMap<>();
         Map<String, String> seeds = new TreeMap<>();
@@ -107,9 +114,15 @@ final class WarmUp implements AutoCloseable {
                     .http(new InetSocketAddress(HOST, FreePorts.claim()))
                     .seeds(seeds)
                     .memoryBytes(real.memoryBytes())
+                    .loops(Math.min(real.loops(), LOOPS_MAX))
                     .build());
             nodes.add(NodeProcess.start(options.getLast()));
         }
+        awaitReady();
+        return new Api(nodes.stream().map(node -> URI.create(node.url())).toList(), key, null);
+    }
+
+    private void awaitReady() throws IOException {
         long end = System.nanoTime() + FOUNDING.toNanos();
         while (!nodes.stream().allMatch(NodeProcess::isReady)) {
             if (end - System.nanoTime() < 0) {
@@ -117,6 +130,5 @@ final class WarmUp implements AutoCloseable {
             }
             LockSupport.parkNanos(POLL.toNanos());
         }
-        return new Api(nodes.stream().map(node -> URI.create(node.url())).toList(), key, null);
     }
 }
