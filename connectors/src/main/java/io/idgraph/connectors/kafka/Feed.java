@@ -36,6 +36,8 @@ final class Feed implements ConsumerRebalanceListener {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration IDLE_POLL = Duration.ofMillis(250);
     private static final Duration POLL_WITH_RESULTS_DUE = Duration.ofMillis(20);
+    private static final Duration PROMPT_POLL = Duration.ofMillis(2);
+    private static final long PROMPT_MILLIS = 50;
     private static final long COMMIT_MILLIS = 200;
     private static final int LAST_WAITS = 100;
 
@@ -56,6 +58,7 @@ final class Feed implements ConsumerRebalanceListener {
     private final InstantSource clock;
     private final JoinedPolls polls;
     private long committedAt = -COMMIT_MILLIS;
+    private long sentAt;
     private boolean storesBookmarks = true;
 
     /** @param rereader a consumer outside the group */
@@ -100,10 +103,19 @@ final class Feed implements ConsumerRebalanceListener {
         shares.review(clock.millis());
         boolean isCatchingUp = !shares.isBusy() && catchUp.step(clock.millis());
         pauseThoseThatMustWait(!isCatchingUp && shares.isBusy());
-        Duration timeout = shares.bytes() > 0 ? POLL_WITH_RESULTS_DUE : IDLE_POLL;
-        asMember(() -> pollAndSend(isCatchingUp ? Duration.ZERO : timeout));
+        asMember(() -> pollAndSend(isCatchingUp ? Duration.ZERO : pollTimeout()));
         takeFinished();
         return Math.abs(clock.millis() - committedAt) >= COMMIT_MILLIS && commit();
+    }
+
+    /** Results are taken only between polls, which delays the records that others read from the output topic. */
+    private Duration pollTimeout() {
+        if (shares.bytes() == 0) {
+            return IDLE_POLL;
+        }
+        return output != null && !shares.isBusy() && Math.abs(clock.millis() - sentAt) < PROMPT_MILLIS
+                ? PROMPT_POLL
+                : POLL_WITH_RESULTS_DUE;
     }
 
     /** Gives the records in hand two seconds, and commits. */
@@ -172,6 +184,7 @@ final class Feed implements ConsumerRebalanceListener {
         Set<TopicPartition> confirmed = positions.confirm(records);
         for (TopicPartition partition : records.partitions()) {
             if (confirmed.contains(partition)) {
+                sentAt = clock.millis();
                 records.records(partition).forEach(backlog.of(partition)::offer);
                 backlog.of(partition)
                         .readTo(positions.pass(

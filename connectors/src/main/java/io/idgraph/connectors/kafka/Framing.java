@@ -34,7 +34,16 @@ final class Framing {
     /** Null for a binary value. */
     static byte @Nullable [] unwrap(byte[] value) {
         byte[] json = withoutHeader(value);
-        return json != null && ENVELOPE.matcher(headOf(json, 0)).lookingAt() ? payloadOf(json) : json;
+        return json != null
+                        && mayBeEnvelope(json)
+                        && ENVELOPE.matcher(headOf(json, 0)).lookingAt()
+                ? payloadOf(json)
+                : json;
+    }
+
+    /** Spares nearly every record the pattern. */
+    private static boolean mayBeEnvelope(byte[] json) {
+        return json.length < 3 || json[0] != '{' || json[1] != '"' || json[2] == 's' || json[2] == 'p';
     }
 
     private static byte @Nullable [] withoutHeader(byte[] value) {

@@ -177,6 +177,8 @@ public record KafkaSettings(
     Map<String, Object> outputProducer() {
         Map<String, Object> config = producer();
         config.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
+        // Records gather anyway while the one request is in flight.
+        config.putIfAbsent(ProducerConfig.LINGER_MS_CONFIG, 0);
         config.computeIfPresent(ProducerConfig.CLIENT_ID_CONFIG, (_, id) -> id + "-output");
         // Order rests on these: no batch passes an earlier one, and none is given up while the brokers are down.
         config.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -82,11 +83,18 @@ final class StampedRecords {
 
     /** The producer would go on with the batches after one that has failed. */
     void fail(String message, @Nullable Throwable cause) {
-        if (failure.compareAndSet(
-                null,
-                new KafkaException(message + ". Nothing is lost: no offset has passed what is unwritten", cause))) {
+        var latest =
+                new KafkaException(message + ". Nothing is lost, since no offset has passed what is unwritten", cause);
+        // A batch fails as a whole, and only its invalid record is told the reason.
+        KafkaException earlier = failure.getAndUpdate(
+                first -> first == null || (isInvalid(latest) && !isInvalid(first)) ? latest : first);
+        if (earlier == null) {
             producer.close(Duration.ZERO);
         }
+    }
+
+    private static boolean isInvalid(KafkaException failure) {
+        return failure.getCause() instanceof InvalidRecordException;
     }
 
     private void send(Saved saved) {

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,17 @@ class StampedRecordsTest extends FeedFixture {
         assertThatThrownBy(() -> steps(3)).hasMessageContaining("from offset 1 of well-0");
         assertThat(written()).doesNotContain("later");
         assertThat(kafka.committed(well)).isOne();
+    }
+
+    @Test
+    void theInvalidRecordOfABatchIsTheOneThatIsNamed() {
+        kafka.produce(well, 3, "good");
+        steps(3);
+        out.errorNext(new KafkaException("part of a batch"));
+        out.errorNext(new InvalidRecordException("it has no key"));
+        out.errorNext(new KafkaException("part of a batch"));
+
+        assertThatThrownBy(() -> steps(1)).hasMessageContaining("offset 1 of").hasRootCauseMessage("it has no key");
     }
 
     @Test
