@@ -24,7 +24,7 @@ class PlantedReadBugsTest {
                         DeparturesTest.class,
                         EpochMessagesTest.class,
                         OverlappingDeliveriesTest.class,
-                        HopelessWritesTest.class))
+                        HeldAcksTest.class, HopelessWritesTest.class))
                 .isInstanceOf(AssertionError.class);
     }
 }
