@@ -13,8 +13,8 @@ Every lookup and write was sent on to the successor, and asked it again until it
 
 | Change | Requests between nodes for 2,000 calls a second, simulated: before; after |
 |---|---|
-| **One call follows a moving home** (`HomeSearches`). The others wait at their gateway, unsent | MOVE |
-| **A gateway's loop has at most 64 short reads open** for a tenant at a shard, and about 512 for all (`ReadLines`) | STILL |
+| **One call follows a moving home** (`HomeSearches`). The others wait at their gateway, unsent | A whole tenant: 9,970; 287. A spread one: 2,184; 150 |
+| **A gateway's loop has at most 64 short reads open** for a tenant at a shard, and about 512 for all (`ReadLines`) | While the home is silent: 6,124; 81, and 4,881; 105 |
 | **A follower keeps 128 waiting.** Hedged reads were answered elsewhere, but left their waits and timers, and every job went through them all | |
 | **`ServiceException` is a `CompletionException`.** It had no stack trace, but each future wrapped it in one that had: 9 to 30% of those loops | |
 
@@ -41,6 +41,14 @@ writes, and the run's callers waited 2 s, of which the door may use half.
 Now a spread tenant's leader measures how long its epochs take from their draft, and from their proposal. At both points it refuses links that have less time left, with 429, since nothing of them is
 saved. No estimate may stop a tenant, so the time asked for is at most twice what the write has waited there.
 
-HOPELESS
+`HopelessWritesTest` offers 6,000 writes to slow epochs, with a timeout of a second. Without the rule 1,010 were logged and 183 acknowledged. With it 1,103 and 1,101.
 
 Taking the newest write first would need no estimate, but reorders a tenant's events, which [makes them dearer](credit.md).
+
+## Lookups in a flood of writes
+
+An epoch is acknowledged before it is delivered. One client reads its write back, its connection then answers at that position, and other clients pass that `as_of` on. So nearly all of the tenant's
+lookups ask for a position that the slices lack. They go to the loop, and on to the home.
+
+`HeldAcks` holds a spread tenant's acknowledgments of links until their epoch is delivered, for at most a second and half of the caller's time. It does so while commits and deliveries both take over 100 ms. They took 20 to 80 at a load that the
+nodes could bear, and 160 to 320 in floods. Reads are unchanged, so **Prefix** and **Fresh** are too.
