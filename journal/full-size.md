@@ -74,7 +74,7 @@ The run used 63 µs of the machines' CPU for an event of the backfill, and 149 a
 1. **An overload feeds itself.** Three machines that held the homes of three spread tenants took 28,000 to 34,000 messages a second from peers in the first timed minute, when the median machine took 5,000. One of them
    ended at 115,000, and their neighbours followed. Their profile is calls for reads and writes (15 to 20% of a loop), timers (11%) and the stack traces of failed futures (9 to 10%, mostly from `ReadIndex` and `Waiters`).
    They were 8 to 12% idle, with only 10 to 13% stolen. One of their shards went from term 3 to 15 in three minutes, and six times some shard had no leader for 10 s. We infer that each lookup that a late replica cannot answer becomes calls to the home,
-   which make it later. What began it is not known.
+   which make it later. [A home's move began it](storms-of-calls.md), as we found later.
 2. **The driver made that worse,** so these waits are not the cluster's alone. It opens a connection for each request that finds none free, and closes one that is silent for 2.25 s, as 6.7 million lookups were. Two nodes had 2,400 and 2,900
    sockets, handshakes took a fifth of a driver's lookup thread, and the drivers were 5 s late at the p99. They also probed silent nodes one by one, so well ones stayed avoided. That is fixed. Pipelined lookups need no new connections.
 3. **The largest tenant does not catch up after a fault.** Its 225,000 events a second were saved in the seconds before. Afterwards it had 430 million refusals, although its home had three replicas again after 75 s.

@@ -46,7 +46,8 @@ class HeldAcksTest {
 
     @Test
     void aSliceThatStopsHoldsNoAcknowledgmentPastItsTimeout() {
-        List<Integer> slices = cluster.call("n0", service -> service.describe(tenant)).shards();
+        List<Integer> slices =
+                cluster.call("n0", service -> service.describe(tenant)).shards();
         cluster.starve(_ -> true, group -> group != tenant.home() && slices.contains(group));
 
         assertThat(write(900)).isPositive();
@@ -72,19 +73,21 @@ class HeldAcksTest {
     private long write(long timeoutMillis) {
         cluster.world.runFor(REST_MILLIS);
         round++;
-        List<Event> events = IntStream.range(0, COOKIES)
-                .mapToObj(i -> link(1, cookies()[i]))
-                .toList();
+        List<Event> events =
+                IntStream.range(0, COOKIES).mapToObj(i -> link(1, cookies()[i])).toList();
         long end = cluster.world.millis() + timeoutMillis;
         var saved = cluster.service("n0")
                 .within(() -> end - cluster.world.millis())
                 .write(tenant, "", EventBatch.of(events));
-        assertThat(cluster.world.runUntil(saved::isDone, TestCluster.CALL_MILLIS)).isTrue();
+        assertThat(cluster.world.runUntil(saved::isDone, TestCluster.CALL_MILLIS))
+                .isTrue();
         assertThat(saved).isCompleted();
         return saved.resultNow().position(COOKIES - 1);
     }
 
     private String[] cookies() {
-        return IntStream.range(0, COOKIES).mapToObj(i -> "cookie:" + round + "-" + i).toArray(String[]::new);
+        return IntStream.range(0, COOKIES)
+                .mapToObj(i -> "cookie:" + round + "-" + i)
+                .toArray(String[]::new);
     }
 }

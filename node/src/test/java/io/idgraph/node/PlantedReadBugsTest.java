@@ -24,7 +24,8 @@ class PlantedReadBugsTest {
                         DeparturesTest.class,
                         EpochMessagesTest.class,
                         OverlappingDeliveriesTest.class,
-                        HeldAcksTest.class, HopelessWritesTest.class))
+                        HeldAcksTest.class,
+                        HopelessWritesTest.class))
                 .isInstanceOf(AssertionError.class);
     }
 }
