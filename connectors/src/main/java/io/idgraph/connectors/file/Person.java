@@ -74,7 +74,7 @@ public final class Person {
         }
 
         @Override
-        public boolean equals(Object other) {
+        public boolean equals(@Nullable Object other) {
             return other instanceof LinkedId that && hash == that.hash && Arrays.equals(packed, that.packed);
         }
 
