@@ -24,3 +24,11 @@ Replicas cut a long command into different steps, so they need not all notice a 
 
 The checks read fields that the command has just used, once for each step and never for each event. Their cost was not
 measured.
+
+## In replication
+
+`RaftOrder` checks each step of MicroRaft, which logs what its tasks throw and carries on. The term and the commit index never fall, the commit index lies within the log,
+no entry is of a later term than its replica, no committed entry is replaced, and a leader replaces none in its term. `Applier` checks that the terms it applies never fall.
+A breach stops the node, since a replica cannot be set aside like a tenant.
+
+The checks span one run of the library. Recovery rewrites logs on purpose between two runs, so `GroupStore` itself checks nothing.

@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import io.idgraph.platform.GroupCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Network;
@@ -60,6 +61,7 @@ final class TestCluster {
     private final Map<String, ReplicaHost> hosts = new TreeMap<>();
     private final Map<String, Ledger> ledgers = new TreeMap<>();
     private final Map<String, Run> runs = new TreeMap<>();
+    private final Map<String, GroupCommit> beats = new TreeMap<>();
     private Restart restart;
     private long lastValue;
 
@@ -105,6 +107,7 @@ final class TestCluster {
         });
         host.setHousekeeping((_, _) -> false);
         hosts.put(node, host);
+        beats.put(node, platform.beat());
         host.consult(new Guide() {
             @Override
             public Hint hintFor(int group) {
@@ -210,6 +213,10 @@ final class TestCluster {
 
     ReplicaHost host(String node) {
         return hosts.get(node);
+    }
+
+    GroupCommit beat(String node) {
+        return beats.get(node);
     }
 
     History history(int id) {
