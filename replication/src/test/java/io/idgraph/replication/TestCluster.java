@@ -1,8 +1,8 @@
 package io.idgraph.replication;
 
-import io.idgraph.platform.GroupCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.Network;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * their followers answer the questions of epochs. See journal/loop-cost.md.
  */
 final class SpareBeat {
-    static final int MILLIS = 25;
+    private static final long MILLIS = 25;
 
     /** The tick's own entry comes first, if there is one. */
     private static final int AFTER_TICK_MILLIS = 2;
