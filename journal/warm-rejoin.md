@@ -13,7 +13,7 @@ routes, for as long as all of these hold:
 
 - Its replicas apply over 4 MiB a second, which is about 35,000 events. Tests, demos and calm clusters start as before.
 - It leads nothing, and every node that shares a shard with it is up. So a second failure, or a start of all nodes, opens the gate.
-- Its tables leave 512 MiB, and it has been held for under two minutes.
+- Its tables leave 1 GiB, and it has been held for under two minutes.
 
 Once the load has outlasted its catching up by two seconds, it runs the scratch cluster beside itself, with that cluster's log muted.
 `Practice` is the one definition of the traffic, for this and for `train`. No message or format changes.

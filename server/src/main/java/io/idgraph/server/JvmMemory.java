@@ -2,6 +2,7 @@ package io.idgraph.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** How a node's memory is divided between its JVM and its tables, which may fill four fifths of what is usable. */
 public final class JvmMemory {
@@ -10,6 +11,8 @@ public final class JvmMemory {
 
     /** Compiled code, threads, buffers and the collector's own tables. */
     private static final long BESIDE_FIXED_HEAP_BYTES = 352 << 20;
+
+    private static final AtomicBoolean IS_GROWN = new AtomicBoolean();
 
     private JvmMemory() {}
 
@@ -25,10 +28,10 @@ public final class JvmMemory {
 
     /**
      * A heap that grows does so inside a pause, and its page faults can make that long enough for an election. So one whose
-     * options ask for it is grown to its maximum now.
+     * options ask for it is grown to its maximum now. A warm-up's nodes must not stop the real one for that again.
      */
     static void growHeap() {
-        if (keepsLargestHeap()) {
+        if (keepsLargestHeap() && !IS_GROWN.getAndSet(true)) {
             System.gc();
         }
     }

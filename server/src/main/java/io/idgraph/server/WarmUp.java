@@ -5,8 +5,8 @@ import java.util.function.BooleanSupplier;
 
 /** Has the JVM compile the code that only leaders and gateways run. */
 public interface WarmUp {
-    /** What it needs beside the node's tables. */
-    long MEMORY_BYTES = 512 << 20;
+    /** What the node's tables must leave. It takes half, and a heap that has been grown may have the rest. */
+    long MEMORY_BYTES = 1 << 30;
 
     /** An earlier process may have ended in the middle of one. Called once the node has locked its directory. */
     void deleteFiles() throws IOException;

@@ -61,7 +61,10 @@ final class ScratchWarmUp implements WarmUp {
         } catch (IOException | RuntimeException e) {
             LOG.warn("The warm-up failed, so the node goes on without it: {}", e.toString());
         }
-        System.gc(); // Only this gives their tables back to the system.
+        // Only this gives their tables back soon, but a node that already serves must not pause for it.
+        if (isWanted.getAsBoolean()) {
+            System.gc();
+        }
     }
 
     @Override
