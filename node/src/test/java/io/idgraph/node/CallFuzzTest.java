@@ -429,6 +429,7 @@ class CallFuzzTest {
         add(Method.PASS_ON_WRITE_SETS, ref.writeTo(new ByteWriter()).varint(1).add(outbox::writeTo));
         var early = FaultyPeer.transfer(tenant.home(), ref, new Chunk(1, 1, 0, Ends.TRANSFER, new byte[] {1, 0}));
         add(Method.DELIVER_EARLY_WRITE_SET, new ByteWriter().varint(0).raw(early.toBytes()));
+        add(Method.DELIVER_WRITE_SET_AT_TICK, new ByteWriter().varint(0).raw(early.toBytes()));
         List<byte[]> chunks = FaultyPeer.homeFrom(tenant.home());
         for (int stranger = 100; stranger < 110; stranger++) {
             add(

@@ -4,20 +4,29 @@ import static io.idgraph.node.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.platform.GroupCommit;
 import io.idgraph.platform.LoopIds;
+import io.idgraph.platform.Network;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Message;
 import io.idgraph.simulated.NetworkConditions;
+import io.idgraph.wire.ByteReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -38,14 +47,67 @@ class EpochMessagesTest {
     private int requests;
 
     @Test
-    void aSliceIsAskedOnTheSameMachineIfItIsThere() {
+    void writeSetsShareTheEntriesOfCollectors() {
+        start(12, 1);
+        List<TenantEntry> tenants = new ArrayList<>(put("whole", 24, 1));
+        collect(tenants);
+        long withoutEpochs = count(message -> message.lane() == Network.Lane.REPLICATION);
+        tenants.addAll(put("spread", 2, 12));
+
+        collect(tenants);
+
+        assertThat(count(message -> message.lane() == Network.Lane.REPLICATION)).isLessThan(withoutEpochs * 7 / 4);
+        assertThat(waits).allMatch(wait -> wait < 200);
+    }
+
+    /** A tenant with plenty has an epoch half way between the ticks. */
+    @Test
+    void aWriteSetWaitsForNoTickOnceALookupNeedsIt() {
+        start(3, 1);
+        List<TenantEntry> tenants = put("spread", 1, 3);
+        TenantEntry tenant = tenants.getFirst();
+        var plenty = EventBatch.of(Collections.nCopies(1_000, link(1, "cookie:Visitor-" + "Ab1".repeat(40))));
+        List<Long> lookupWaits = new ArrayList<>();
+        for (int i = 0; i < 24; i++) {
+            sendFor(280, tenants);
+            IdentityService gateway = cluster.service("n" + i % nodes);
+            String cookie = "cookie:fresh" + i;
+            Futures.detach(gateway.write(tenant, "", plenty));
+            var saved = gateway.write(tenant, "", EventBatch.of(List.of(link(1, cookie))));
+            Futures.onSuccess(saved, _ -> {
+                long began = cluster.world.millis();
+                Futures.onSuccess(
+                        gateway.read(
+                                tenant, Query.resolve(TestCluster.identifiers(cookie), false), IdentityService.LATEST),
+                        _ -> lookupWaits.add(cluster.world.millis() - began));
+            });
+        }
+        sendFor(500, tenants);
+
+        assertThat(lookupWaits).hasSize(24).allMatch(wait -> wait < 45);
+    }
+
+    @Test
+    void aSliceIsFirstAskedOnTheSameMachineIfItIsThere() {
         start(3, 2);
 
         collect(put("spread", 8, 4));
 
-        assertThat(sent.stream().filter(EpochMessagesTest::isQuestion))
-                .isNotEmpty()
-                .allMatch(question -> LoopIds.shareNode(question.from(), question.to()));
+        Set<ByteBuffer> askedNear = new HashSet<>();
+        Set<String> nearRoutes = new HashSet<>();
+        for (Message question :
+                sent.stream().filter(EpochMessagesTest::isQuestion).toList()) {
+            var body = ByteBuffer.wrap(new SentCall(question).body().toBytes());
+            String route = question.from() + " about "
+                    + Address.read(new ByteReader(body.array())).shard();
+            if (LoopIds.shareNode(question.from(), question.to())) {
+                askedNear.add(body);
+                nearRoutes.add(route);
+            } else if (nearRoutes.contains(route)) { // On the others the asking loop itself has the replica.
+                assertThat(askedNear).contains(body);
+            }
+        }
+        assertThat((long) askedNear.size()).isGreaterThan(count(EpochMessagesTest::isQuestion) * 2 / 3);
     }
 
     @Test
@@ -55,7 +117,7 @@ class EpochMessagesTest {
 
         collect(tenants);
 
-        assertThat(count(message -> new SentCall(message).isRequestFor(Method.DELIVER_WRITE_SET)))
+        assertThat(count(message -> new SentCall(message).isRequestFor(Method.DELIVER_WRITE_SET_AT_TICK)))
                 .isBetween(TICKS_COUNTED - 2L, TICKS_COUNTED + 2L);
     }
 

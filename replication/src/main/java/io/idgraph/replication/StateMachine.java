@@ -101,6 +101,9 @@ public interface StateMachine {
     /** This node became, or stopped being, the group's leader. */
     void leadershipChanged(boolean leading);
 
+    /** A reader waits for this replica, or for one that follows it, so what is being held back should be proposed. */
+    default void hurry() {}
+
     /** The replica may not answer until {@link Replicas#group} gives it again. For readers that cannot ask that each time. */
     default void stopAnswering() {}
 

@@ -101,7 +101,8 @@ public enum Method {
     FIND_AUDIT_LINES,
     ASK_ACTIVITY,
     COUNT_TENANT,
-    COUNT_SLICE;
+    COUNT_SLICE,
+    DELIVER_WRITE_SET_AT_TICK;
 
     /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
     boolean expires() {
@@ -121,6 +122,6 @@ public enum Method {
 
     /** Whether it is a step of a write, whose messages wait for the node's {@code Beat}. */
     boolean keepsBeat() {
-        return this == WRITE_EVENTS;
+        return this == WRITE_EVENTS || this == DELIVER_WRITE_SET_AT_TICK;
     }
 }

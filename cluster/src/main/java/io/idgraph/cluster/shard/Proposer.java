@@ -21,12 +21,18 @@ import java.util.function.Consumer;
 /**
  * Packs the commands of all a shard's tenants into few entries, so that many small writes cost one round. On a busy node
  * collectors' writes <em>linger</em> until the tick, so that each tenant's run together. Other tenants' commands
- * go ahead of them.
+ * go ahead of them. Small write sets <em>ride</em> with the next entry, which is the tick's at the latest.
  */
 final class Proposer {
     private static final int ENTRIES_IN_FLIGHT_MAX = 2;
     private static final int ENTRY_BYTES_WANTED = 1 << 20;
     private static final int COMMAND_BYTES_MAX = Group.ENTRY_BYTES_MAX - ENTRY_BYTES_WANTED;
+
+    /** More than this is worth an entry. */
+    private static final int RIDING_BYTES_MAX = 256 << 10;
+
+    /** A follower says only this often that its readers wait. */
+    private static final long HURRY_MILLIS = 100;
 
     private final Loop loop;
     private final GroupCommit beat;
@@ -37,6 +43,12 @@ final class Proposer {
     private boolean flushScheduled;
     private final List<Lingering> lingering = new ArrayList<>();
     private long bytesLingering;
+
+    /** They come after all that are {@link #waiting}. */
+    private final List<Proposal<?>> riding = new ArrayList<>();
+
+    private long bytesRiding;
+    private long hurriedUntil = Long.MIN_VALUE;
 
     /** When the first of those that linger must go. */
     private long dueAt = Long.MAX_VALUE;
@@ -62,6 +74,25 @@ final class Proposer {
         return enqueue(command.byteSize(), command::writeTo);
     }
 
+    CompletableFuture<List<Outcomes>> proposeByTick(Command command) {
+        long millis = beat.millisUntilCollectorsTick();
+        if (millis == 0 || loop.millis() < hurriedUntil || bytesRiding + command.byteSize() > RIDING_BYTES_MAX) {
+            return propose(command);
+        }
+        var proposal = new Proposal<List<Outcomes>>(command.byteSize(), command::writeTo, new CompletableFuture<>());
+        riding.add(proposal);
+        bytesRiding += command.byteSize();
+        proposeWithin(millis);
+        return proposal.result();
+    }
+
+    /** A reader waits, perhaps for a write set. */
+    void hurry() {
+        hurriedUntil = loop.millis() + HURRY_MILLIS;
+        takeRiders();
+        scheduleFlush();
+    }
+
     CompletableFuture<byte[]> propose(WriteCall call, BitSet admitted) {
         int bytes = 1 + call.mixedBatchBytes(admitted);
         Consumer<ByteWriter> batch = out -> call.writeMixedBatch(admitted, out.u8(Command.MIXED_BATCH));
@@ -78,12 +109,24 @@ final class Proposer {
         boolean isTickNear = millis <= beat.collectorsLeadMillis() + 1;
         if (millis == 0 || (lingering.size() >= collectors.estimate() && !isTickNear)) {
             endLinger();
-        } else if (loop.millis() + millis < dueAt) {
+        } else {
+            proposeWithin(millis);
+        }
+        return proposal.result();
+    }
+
+    private void proposeWithin(long millis) {
+        if (loop.millis() + millis < dueAt) {
             dueAt = loop.millis() + millis;
             linger.cancel();
             linger = loop.schedule(millis, this::proposeAtTick);
         }
-        return proposal.result();
+    }
+
+    private void takeRiders() {
+        waiting.addAll(riding);
+        riding.clear();
+        bytesRiding = 0;
     }
 
     /** It does not wait for the beat, which would cost its followers a sync of their own. */
@@ -99,6 +142,7 @@ final class Proposer {
 
     private void release() {
         linger.cancel();
+        takeRiders();
         lingering.forEach(each -> waiting.add(each.proposal()));
         lingering.clear();
         bytesLingering = 0;
@@ -110,6 +154,7 @@ final class Proposer {
             return ServiceException.failed(Failure.TOO_LARGE, "the write is too large for one entry of the log");
         }
         var proposal = new Proposal<R>(bytesMax, command, new CompletableFuture<>());
+        takeRiders();
         waiting.add(proposal);
         scheduleFlush();
         return proposal.result();

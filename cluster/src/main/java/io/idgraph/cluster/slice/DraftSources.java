@@ -15,11 +15,11 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the replica that answers a planner's question about a spread tenant. Any will do, since each waits for the epoch named. Another loop of
+ * Chooses the replica that answers a planner's question about a spread tenant. Any will do, since none answers without the epoch named. Another loop of
  * this machine costs no packet. Next comes the leader, which is the first to have that epoch.
  */
 public final class DraftSources {
-    /** A follower may hear of a commit a beat late. */
+    /** A busy follower may have yet to run the write set. */
     private static final long PATIENCE_MILLIS_MIN = 25;
 
     private final Loop loop;

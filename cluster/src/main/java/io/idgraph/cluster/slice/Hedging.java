@@ -62,6 +62,7 @@ public final class Hedging {
         private final List<String> nodes;
         private final Function<String, CompletableFuture<T>> call;
         private final Supplier<CompletableFuture<T>> lastResort;
+        private final List<String> silent = new ArrayList<>();
         private int asked;
 
         Race(
@@ -88,15 +89,18 @@ public final class Hedging {
                 });
                 return;
             }
+            String node = nodes.get(place);
+            silent.add(node);
             long askedAt = loop.nanoTime();
             Loop.Timer patience = loop.schedule(patienceMillis(), () -> ask(place + 1));
-            Futures.whenDone(call.apply(nodes.get(place)), (answer, thrown) -> {
+            Futures.whenDone(call.apply(node), (answer, thrown) -> {
                 patience.cancel();
                 if (thrown != null) {
+                    silent.remove(node);
                     ask(place + 1);
                 } else if (!result.isDone()) {
                     noteAnswerAfter(loop.nanoTime() - askedAt);
-                    shunnedUntil.remove(nodes.get(place));
+                    shunnedUntil.remove(node);
                     finish(place, answer);
                 }
             });
@@ -104,7 +108,8 @@ public final class Hedging {
 
         private void finish(int winner, T answer) {
             if (!result.isDone()) {
-                nodes.subList(0, winner).forEach(node -> shunnedUntil.put(node, loop.millis() + SHUN_MILLIS));
+                silent.retainAll(nodes.subList(0, winner));
+                silent.forEach(node -> shunnedUntil.put(node, loop.millis() + SHUN_MILLIS));
                 result.complete(answer);
             }
         }

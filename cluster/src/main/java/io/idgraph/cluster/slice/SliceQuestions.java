@@ -150,8 +150,13 @@ public final class SliceQuestions {
         var address = Address.read(in);
         Shard shard = shards.replica(address.shard());
         TenantReplica tenant = shard.requireEvenIfUnfinished(address.tenant());
+        long epoch = in.varint();
+        if (!tenant.sliceHas(epoch) && !tenant.hasWork() && !shard.leads()) {
+            // It may hear of the write set only at the next tick, and hurrying that costs more than asking another.
+            throw ServiceException.tryOtherNode();
+        }
         return shard.group()
-                .hurryFor(tenant.untilSliceHas(in.varint()))
+                .hurryFor(tenant.untilSliceHas(epoch))
                 .thenApply(_ -> plan(tenant.slice(), in.blob()).encode());
     }
 

@@ -41,29 +41,30 @@ public final class SliceWrites {
     public void serve(Calls calls) {
         calls.serve(Method.DELIVER_WRITE_SET, (_, in) -> {
             Shard shard = shards.leader(in.smallVarint());
-            return commit(shard, in).whenComplete((_, thrown) -> askForCensusIfDisagreeing(shard, thrown));
+            return commit(shard, in, false).whenComplete((_, thrown) -> askForCensusIfDisagreeing(shard, thrown));
         });
-        calls.serve(Method.DELIVER_EARLY_WRITE_SET, (_, in) -> commitAfter(in.varint(), in.smallVarint(), in));
+        calls.serve(Method.DELIVER_EARLY_WRITE_SET, (_, in) -> commitAfter(in.varint(), in.smallVarint(), in, false));
+        calls.serve(Method.DELIVER_WRITE_SET_AT_TICK, (_, in) -> commitAfter(in.varint(), in.smallVarint(), in, true));
     }
 
     /** If it is refused, its sender waits for the one before, and only a second refusal shows a lost history. */
-    private CompletableFuture<ByteWriter> commitAfter(long epoch, int shardId, ByteReader in) {
+    private CompletableFuture<ByteWriter> commitAfter(long epoch, int shardId, ByteReader in, boolean mayWait) {
         var slice = new Address(shardId, TenantRef.read(in.fork()).id());
         TenantReplica tenant = shards.leader(shardId).tenant(slice.tenant());
         CompletableFuture<Void> turn = tenant != null && tenant.slice().epoch() >= epoch
                 ? CompletableFuture.completedFuture(null)
                 : order.after(slice, epoch);
-        return turn.thenCompose(_ -> commit(shards.leader(shardId), in))
+        return turn.thenCompose(_ -> commit(shards.leader(shardId), in, mayWait))
                 .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(
                         SliceReplica.isDisagreement(ServiceException.of(thrown))
                                 ? WriteSetOrder.outOfOrder()
                                 : thrown));
     }
 
-    private CompletableFuture<ByteWriter> commit(Shard shard, ByteReader in) {
+    private CompletableFuture<ByteWriter> commit(Shard shard, ByteReader in, boolean mayWait) {
         var command = Command.ofChunk(Command.Kind.WRITE_SET, in);
         int tenant = command.tenant().id();
-        var result = shard.propose(command);
+        var result = mayWait ? shard.proposeByTick(command) : shard.propose(command);
         order.noteProposed(new Address(shard.id(), tenant), Chunk.serialOf(command.body()), result);
         return result.thenApply(_ -> {
             // The next draft counts on the write set, and asks a follower if this leader is late.

@@ -67,6 +67,48 @@ class ProposerTest {
     }
 
     @Test
+    void aWriteSetSharesTheEntryOfTheTick() {
+        writeSet(2, 1_000);
+        keepBusy(10);
+        collect(1);
+        keepBusy(100);
+
+        assertThat(entries).containsExactly(List.of("command 2", "part 1"));
+    }
+
+    @Test
+    void aWriteSetGoesAtTheTickEvenAlone() {
+        writeSet(2, 1_000);
+        keepBusy(100);
+
+        assertThat(entries).containsExactly(List.of("command 2"));
+    }
+
+    @Test
+    void noCommandOvertakesAWriteSet() {
+        writeSet(2, 1_000);
+        command(3);
+        keepBusy(10);
+        writeSet(4, 1_000);
+        writeSet(5, 300_000);
+        keepBusy(10);
+
+        assertThat(entries).containsExactly(List.of("command 2", "command 3"), List.of("command 4", "command 5"));
+    }
+
+    /** A follower would not ask again so soon. */
+    @Test
+    void aReaderHurriesTheWriteSetThatWaitsAndTheNext() {
+        writeSet(2, 1_000);
+        proposer.hurry();
+        keepBusy(10);
+        writeSet(3, 1_000);
+        keepBusy(10);
+
+        assertThat(entries).containsExactly(List.of("command 2"), List.of("command 3"));
+    }
+
+    @Test
     void sendersThatWaitForTheirAnswersAreNotPacedByTheTick() {
         keepSending(1);
         keepSending(2);
@@ -100,6 +142,11 @@ class ProposerTest {
 
     private void command(int tenant) {
         var _ = proposer.propose(Command.of(Command.Kind.POLICY, new TenantRef(tenant, 1), new ByteWriter()));
+    }
+
+    private void writeSet(int tenant, int bytes) {
+        proposer.proposeByTick(
+                Command.of(Command.Kind.WRITE_SET, new TenantRef(tenant, 1), new ByteReader(new byte[bytes])));
     }
 
     private CompletableFuture<Proposer.Accepted> commit(byte[] entry) {

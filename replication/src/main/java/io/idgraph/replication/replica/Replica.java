@@ -213,6 +213,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                 if (raft != null) {
                     raft.hurry(from);
                 }
+                hurryMachine();
             }
             case Message.Call m -> {
                 if (leadership != null && m.caller().trust() != Trust.PROVEN) {
@@ -311,6 +312,14 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     void askToHurry() {
         if (raft != null) {
             raft.askToHurry();
+        }
+        hurryMachine();
+    }
+
+    private void hurryMachine() {
+        StateMachine machine = applier.machine();
+        if (machine != null && leadership != null) {
+            machine.hurry();
         }
     }
 

@@ -26,6 +26,7 @@ final class Ambushes {
             Method.PASS_ON_WRITE_SETS,
             Method.DELIVER_WRITE_SET,
             Method.DELIVER_EARLY_WRITE_SET,
+            Method.DELIVER_WRITE_SET_AT_TICK,
             Method.CHANGE_POLICY,
             Method.ADOPT_HOME,
             Method.ASK_SLICE,

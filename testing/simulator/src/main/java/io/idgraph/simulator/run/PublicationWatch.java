@@ -40,7 +40,8 @@ public final class PublicationWatch {
         var id = new CallId(call.caller(), call.id());
         if (call.method() == Method.DELIVER_WRITE_SET) {
             seeWriteSet(call.body());
-        } else if (call.method() == Method.DELIVER_EARLY_WRITE_SET) {
+        } else if (call.method() == Method.DELIVER_EARLY_WRITE_SET
+                || call.method() == Method.DELIVER_WRITE_SET_AT_TICK) {
             call.body().varint(); // The epoch that it follows.
             seeWriteSet(call.body());
         } else if (call.method() == Method.PUBLISH) {
