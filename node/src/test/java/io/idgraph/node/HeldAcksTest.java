@@ -8,6 +8,7 @@ import io.idgraph.cluster.api.Query;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,11 +78,12 @@ class HeldAcksTest {
                 IntStream.range(0, COOKIES).mapToObj(i -> link(1, cookies()[i])).toList();
         long end = cluster.world.millis() + timeoutMillis;
         var saved = cluster.service("n0")
-                .within(() -> end - cluster.world.millis())
+                .within(TimeLimit.NONE.awaitedFor(() -> end - cluster.world.millis()))
                 .write(tenant, "", EventBatch.of(events));
         assertThat(cluster.world.runUntil(saved::isDone, TestCluster.CALL_MILLIS))
                 .isTrue();
         assertThat(saved).isCompleted();
+        assertThat(cluster.world.millis()).isLessThan(end);
         return saved.resultNow().position(COOKIES - 1);
     }
 

@@ -3,12 +3,14 @@ package io.idgraph.node;
 import static io.idgraph.node.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.route.HomeRouter;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,11 +28,11 @@ class HopelessWritesTest {
     void whatEntersTheLogInAFloodIsAcknowledgedAndTheRestIsRefused() {
         slowDisks();
         offer(2_000, 1, TIMEOUT_MILLIS);
-        cluster.world.runFor(3_000);
+        cluster.world.runFor(TestCluster.CALL_MILLIS);
         long before = position();
 
         List<CompletableFuture<Outcomes>> writes = offer(6_000, 1, TIMEOUT_MILLIS);
-        cluster.world.runFor(3_000);
+        cluster.world.runFor(TestCluster.CALL_MILLIS);
 
         long acknowledged = writes.stream().filter(HopelessWritesTest::isSaved).count();
         long refused = writes.stream()
@@ -46,7 +48,7 @@ class HopelessWritesTest {
     void slowEpochsOfThePastRefuseNothingThatHasNotWaited() {
         slowDisks();
         offer(2_000, 1, TIMEOUT_MILLIS);
-        cluster.world.runFor(3_000);
+        cluster.world.runFor(TestCluster.CALL_MILLIS);
         cluster.nodeMachines().forEach(machine -> machine.drive().setSyncMicros(100, 200));
 
         assertThat(offer(1, 100, 60)).allMatch(HopelessWritesTest::isSaved);
@@ -68,9 +70,14 @@ class HopelessWritesTest {
         for (int i = 0; i < writes; i++) {
             long end = cluster.world.millis() + timeoutMillis;
             var batch = EventBatch.of(List.of(link(2, "cookie:" + end)));
+            // As over HTTP, the write goes on after its caller has been answered.
+            TimeLimit longest = () -> end - timeoutMillis + HomeRouter.CALL_MILLIS_MAX - cluster.world.millis();
             results.add(cluster.service("n" + i % 3)
-                    .within(() -> end - cluster.world.millis())
-                    .write(tenant, "", batch));
+                    .within(longest.awaitedFor(() -> end - cluster.world.millis()))
+                    .write(tenant, "", batch)
+                    .thenCompose(outcomes -> cluster.world.millis() <= end
+                            ? CompletableFuture.completedFuture(outcomes)
+                            : ServiceException.failed(Failure.UNAVAILABLE, "too late")));
             cluster.world.runFor(gapMillis);
         }
         return results;

@@ -9,6 +9,32 @@ public interface TimeLimit {
     /** Rounded down, and negative once the time is over. Any thread. */
     long millisLeft();
 
+    /** How much longer the client waits. A write may go on after that, so that its fate becomes known. */
+    default long millisAwaited() {
+        return millisLeft();
+    }
+
+    /** The same limit, whose client waits only as long as the other lasts. */
+    default TimeLimit awaitedFor(TimeLimit shorter) {
+        TimeLimit whole = this;
+        return new TimeLimit() {
+            @Override
+            public long millisLeft() {
+                return whole.millisLeft();
+            }
+
+            @Override
+            public long millisAwaited() {
+                return shorter.millisLeft();
+            }
+
+            @Override
+            public long ageMillis() {
+                return whole.ageMillis();
+            }
+        };
+    }
+
     /** How long ago the client sent the request, as far as is known. */
     default long ageMillis() {
         return 0;

@@ -16,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One request's events on their way into the log. A large request takes several epochs, in order. */
 public final class Write {
+    /** Longer than writes are gathered for an epoch. */
+    private static final long BACKLOG_FROM_MILLIS = 200;
+
     private final EventBatch batch;
     private final RequestPart request;
     private final String spelling;
@@ -126,7 +129,8 @@ public final class Write {
         return batch.hasLinks()
                 && !isTimeless
                 && request.firstEvent() == 0
-                && limit.millisLeft() < Math.min(millisNeeded, 2 * (now - arrivedAt))
+                && now - arrivedAt >= BACKLOG_FROM_MILLIS
+                && limit.millisAwaited() < Math.min(millisNeeded, 2 * (now - arrivedAt))
                 && result.completeExceptionally(new ServiceException(
                         Failure.OVERLOADED,
                         "the tenant is sending more than can be saved within the request's timeout"));

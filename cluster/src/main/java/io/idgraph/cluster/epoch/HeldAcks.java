@@ -41,7 +41,7 @@ final class HeldAcks {
         var released = new CompletableFuture<Void>();
         held.add(new Held(epoch, released));
         Loop.Timer timeUp =
-                loop.schedule(Math.min(HELD_MILLIS_MAX, limit.millisLeft() / 2), () -> released.complete(null));
+                loop.schedule(Math.min(HELD_MILLIS_MAX, limit.millisAwaited() / 2), () -> released.complete(null));
         Futures.whenDone(released, (_, _) -> timeUp.cancel());
         return released.thenApply(_ -> result);
     }

@@ -247,7 +247,7 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
-            return unlessHeld(() -> smallWrites.send(tenant, spelling, batch, deadline()));
+            return unlessHeld(() -> smallWrites.send(tenant, spelling, batch, deadline(), unawaitedMillis()));
         }
 
         @Override
@@ -261,8 +261,11 @@ public final class Gateway {
             beat.countWrites(write.parts());
             long patience = Math.clamp(answerMillis / 2, 0, PATIENCE_MILLIS_MAX);
             long deadline = deadline();
+            long unawaited = unawaitedMillis();
             departures.add(
-                    write, patience, left -> events.send(write, new WriteCall.Terms(left, true, false), deadline));
+                    write,
+                    patience,
+                    left -> events.send(write, new WriteCall.Terms(left, true, false, unawaited), deadline));
         }
 
         @Override
@@ -428,6 +431,13 @@ public final class Gateway {
 
         private long deadline() {
             return limit.deadline(loop, HomeRouter.CALL_MILLIS_MAX);
+        }
+
+        private long unawaitedMillis() {
+            long awaited = Math.max(0, limit.millisAwaited());
+            return Feature.AWAITED_WRITES.isOnAt(directory.level())
+                    ? Math.max(0, Math.min(limit.millisLeft(), HomeRouter.CALL_MILLIS_MAX) - awaited)
+                    : 0;
         }
 
         /** A late read does no harm, and a short limit must not be lost to rounding. */

@@ -8,10 +8,9 @@ import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -60,7 +59,8 @@ final class HomeSearches {
 
     private final class Search {
         private final Supplier<Address> listed;
-        private final Set<CompletableFuture<Address>> waiting = new LinkedHashSet<>();
+        private final Map<Long, CompletableFuture<Address>> waiting = new LinkedHashMap<>();
+        private long joined;
         private long giveUpAt = loop.millis() + PATIENCE_MILLIS;
         private long pauseMillis = PAUSE_MILLIS_MIN;
 
@@ -70,9 +70,10 @@ final class HomeSearches {
 
         CompletableFuture<Address> join(long deadline) {
             var found = new CompletableFuture<Address>();
-            waiting.add(found);
+            long place = joined++;
+            waiting.put(place, found);
             Loop.Timer timeUp = loop.schedule(deadline - loop.millis(), () -> {
-                waiting.remove(found);
+                waiting.remove(place);
                 found.completeExceptionally(HomeRouter.moving());
             });
             Futures.whenDone(found, (_, _) -> timeUp.cancel());
@@ -116,7 +117,7 @@ final class HomeSearches {
 
         private void end(Address at) {
             byTenant.remove(at.tenant());
-            List.copyOf(waiting).forEach(found -> found.complete(at));
+            List.copyOf(waiting.values()).forEach(found -> found.complete(at));
         }
     }
 }

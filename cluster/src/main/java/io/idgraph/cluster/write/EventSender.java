@@ -73,7 +73,8 @@ public final class EventSender {
     }
 
     /** Sends one queued part, which follows its tenant's home. */
-    public CompletableFuture<Outcomes> sendAlone(TenantEntry tenant, String spelling, EventBatch batch, long deadline) {
+    public CompletableFuture<Outcomes> sendAlone(
+            TenantEntry tenant, String spelling, EventBatch batch, WriteCall.Terms terms, long deadline) {
         int shard = router.lastKnown(tenant).shard();
         int bytes = batch.byteSize();
         if (!ShardCredit.isUrgent(batch.hasLinks(), bytes)
@@ -82,8 +83,8 @@ public final class EventSender {
         }
         ShardCredit.Loan loan = credit.lend(shard);
         loan.add(tenant.id(), bytes);
-        return Futures.attempt(
-                        () -> ids.open(id -> sendAlone(tenant, spelling, batch, id, new UnknownOutcome(), deadline)))
+        return Futures.attempt(() ->
+                        ids.open(id -> sendAlone(tenant, spelling, batch, terms, id, new UnknownOutcome(), deadline)))
                 .whenComplete((_, thrown) -> loan.end(tenant.id(), bytes, thrown == null));
     }
 
@@ -116,7 +117,7 @@ public final class EventSender {
         partsTogether += terms.mayLinger() ? write.parts() : 0;
         write.borrow(credit.lend(write.shard()));
         Futures.detach(ids.open(id -> {
-            new ShardCall(write, id, new UnknownOutcome(), deadline).send(terms);
+            new ShardCall(write, id, new UnknownOutcome(), deadline, terms.unawaitedMillis()).send(terms);
             return write.done();
         }));
     }
@@ -140,13 +141,19 @@ public final class EventSender {
     }
 
     private CompletableFuture<Outcomes> sendAlone(
-            TenantEntry tenant, String spelling, EventBatch batch, RequestId id, UnknownOutcome doubt, long deadline) {
+            TenantEntry tenant,
+            String spelling,
+            EventBatch batch,
+            WriteCall.Terms terms,
+            RequestId id,
+            UnknownOutcome doubt,
+            long deadline) {
         partsAlone++;
         IntFunction<ByteWriter> callTo = shard -> {
             var call = new WriteCall.Writer(shard, 1, batch.byteSize());
             int start = call.addPart(tenant.id(), spelling, true, batch.byteSize());
             batch.copyTo(call.array(), start);
-            return call.finish(id, WriteCall.Terms.AT_ONCE);
+            return call.finish(id, terms);
         };
         return router.toLeader(tenant, Method.WRITE_EVENTS, callTo, doubt, deadline)
                 .thenApply(reply -> {
@@ -180,6 +187,7 @@ public final class EventSender {
         private final ShardWrite write;
         private final RequestId id;
         private final long deadline;
+        private final long unawaitedMillis;
         private final UnknownOutcome doubt;
         private final BitSet endsAlone = new BitSet(0);
 
@@ -187,7 +195,8 @@ public final class EventSender {
         private final BitSet openInDoubt = new BitSet(0);
         private final BitSet openUntouched = new BitSet(0);
 
-        ShardCall(ShardWrite write, RequestId id, UnknownOutcome doubt, long deadline) {
+        ShardCall(ShardWrite write, RequestId id, UnknownOutcome doubt, long deadline, long unawaitedMillis) {
+            this.unawaitedMillis = unawaitedMillis;
             this.doubt = doubt;
             this.write = write;
             this.id = id;
@@ -204,7 +213,7 @@ public final class EventSender {
                 sendAgain(openInDoubt, true, terms);
                 sendAgain(openUntouched, false, terms);
                 if (error == null && !isSettled) {
-                    send(new WriteCall.Terms(0, false, true));
+                    send(new WriteCall.Terms(0, false, true, unawaitedMillis));
                 } else {
                     write.dropCall();
                 }
@@ -282,7 +291,15 @@ public final class EventSender {
 
         private void goOnAlone(int part, UnknownOutcome own) {
             write.endWith(
-                    part, sendAlone(write.tenant(part), write.spelling(part), write.events(part), id, own, deadline));
+                    part,
+                    sendAlone(
+                            write.tenant(part),
+                            write.spelling(part),
+                            write.events(part),
+                            WriteCall.Terms.atOnce(unawaitedMillis),
+                            id,
+                            own,
+                            deadline));
         }
 
         /** A call for each of hundreds of parts would multiply the work of a leader that is late already. */
@@ -296,9 +313,11 @@ public final class EventSender {
                 Arrays.stream(parts).forEach(part -> goOnAlone(part, new UnknownOutcome(inDoubt)));
                 return;
             }
-            var call = new ShardCall(carryOn(write, parts, true), id, new UnknownOutcome(inDoubt), deadline);
+            var call = new ShardCall(
+                    carryOn(write, parts, true), id, new UnknownOutcome(inDoubt), deadline, unawaitedMillis);
             Futures.onSuccess(
-                    groups.pause(), _ -> call.send(new WriteCall.Terms(terms.patienceMillis(), false, false)));
+                    groups.pause(),
+                    _ -> call.send(new WriteCall.Terms(terms.patienceMillis(), false, false, unawaitedMillis)));
         }
 
         private void failOpenParts(ServiceException cause, boolean queuedToo) {

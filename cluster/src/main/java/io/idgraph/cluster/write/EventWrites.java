@@ -94,7 +94,8 @@ public final class EventWrites {
             this.shard = shard;
             this.call = call;
             this.fromPeer = fromPeer;
-            this.limit = limit;
+            long unawaitedMillis = call.terms().unawaitedMillis();
+            this.limit = unawaitedMillis == 0 ? limit : limit.awaitedFor(() -> limit.millisLeft() - unawaitedMillis);
             isImpatient = call.terms().patienceMillis() == 0;
         }
 

@@ -41,8 +41,9 @@ public final class SmallWrites {
         this.sender = sender;
     }
 
-    public CompletableFuture<Outcomes> send(TenantEntry tenant, String spelling, EventBatch batch, long deadline) {
-        var write = new Outgoing(tenant, spelling, batch, deadline, new CompletableFuture<>());
+    public CompletableFuture<Outcomes> send(
+            TenantEntry tenant, String spelling, EventBatch batch, long deadline, long unawaitedMillis) {
+        var write = new Outgoing(tenant, spelling, batch, deadline, unawaitedMillis, new CompletableFuture<>());
         beat.countWrites(1);
         // Retractions go alone, since their tenant's queue puts them first.
         if (batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
@@ -110,6 +111,14 @@ public final class SmallWrites {
         return earliest;
     }
 
+    private static long leastUnawaited(List<Outgoing> writes) {
+        long least = Long.MAX_VALUE;
+        for (Outgoing write : writes) {
+            least = Math.min(least, write.unawaitedMillis);
+        }
+        return least;
+    }
+
     /** One tenant's writes as one, whose end is theirs. */
     private static Outgoing joined(List<Outgoing> writes) {
         Outgoing first = writes.getFirst();
@@ -130,7 +139,7 @@ public final class SmallWrites {
         });
         EventBatch batch =
                 EventBatch.concat(writes.stream().map(Outgoing::batch).toList());
-        return new Outgoing(first.tenant, first.spelling, batch, earliestDeadline(writes), all);
+        return new Outgoing(first.tenant, first.spelling, batch, earliestDeadline(writes), leastUnawaited(writes), all);
     }
 
     private void sendMixed(int shard, List<Outgoing> writes) {
@@ -138,15 +147,27 @@ public final class SmallWrites {
         var together = new ShardWrite(shard, writes.size(), bytes);
         writes.forEach(write -> together.add(write.tenant, write.spelling, write.batch));
         together.onPartEnd(part -> together.complete(part, writes.get(part).result));
-        sender.send(together, WriteCall.Terms.AT_ONCE, earliestDeadline(writes));
+        sender.send(together, WriteCall.Terms.atOnce(leastUnawaited(writes)), earliestDeadline(writes));
     }
 
     private void sendAlone(Outgoing write) {
-        Futures.forward(sender.sendAlone(write.tenant, write.spelling, write.batch, write.deadline), write.result);
+        Futures.forward(
+                sender.sendAlone(
+                        write.tenant,
+                        write.spelling,
+                        write.batch,
+                        WriteCall.Terms.atOnce(write.unawaitedMillis),
+                        write.deadline),
+                write.result);
     }
 
     private record Outgoing(
-            TenantEntry tenant, String spelling, EventBatch batch, long deadline, CompletableFuture<Outcomes> result) {}
+            TenantEntry tenant,
+            String spelling,
+            EventBatch batch,
+            long deadline,
+            long unawaitedMillis,
+            CompletableFuture<Outcomes> result) {}
 
     private static final class Gathering {
         List<Outgoing> writes = new ArrayList<>(1);

@@ -134,7 +134,7 @@ class ProposerTest {
     private CompletableFuture<byte[]> collect(int tenant) {
         var writer = new WriteCall.Writer(1, 1, EventBatch.HEADER_BYTES);
         writer.addPart(tenant, "", false, EventBatch.HEADER_BYTES);
-        ByteReader call = writer.finish(new RequestId(1, 1, 1, 1), new WriteCall.Terms(300, true, false))
+        ByteReader call = writer.finish(new RequestId(1, 1, 1, 1), new WriteCall.Terms(300, true, false, 0))
                 .reader();
         call.smallVarint();
         return proposer.propose(new WriteCall(call), BitSet.valueOf(new long[] {1}));

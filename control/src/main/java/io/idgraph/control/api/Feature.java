@@ -57,7 +57,10 @@ public enum Feature {
     AUDIT(Levels.THIRD),
 
     /** The catalog keeps when most clocks were last set. */
-    CLOCK_STEPS(Levels.THIRD);
+    CLOCK_STEPS(Levels.THIRD),
+
+    /** A write's call says when its client stops waiting. */
+    AWAITED_WRITES(Levels.THIRD);
 
     private final int since;
 

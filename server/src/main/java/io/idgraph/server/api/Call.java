@@ -80,7 +80,7 @@ record Call(
 
     /** The same for work that goes on after a shorter {@code timeout} has ended the call. */
     TimeLimit longestLimit() {
-        return request.limit(TIMEOUT_MILLIS_MAX);
+        return request.limit(TIMEOUT_MILLIS_MAX).awaitedFor(limit());
     }
 
     /** Runs the work on the loop unless the call's time is over by then, and fails once it is. */

@@ -38,9 +38,14 @@ public final class WriteCall {
      * @param patienceMillis how long parts that have ended may wait for the others, to be answered with them
      * @param mayLinger whether its sender gathers events for a while anyway, so that the leader may do so too
      * @param skipsQueued whether the queued parts have been dealt with already
+     * @param unawaitedMillis how long before the call's deadline its client stops waiting. Zero below level 3, and then not sent
      */
-    public record Terms(long patienceMillis, boolean mayLinger, boolean skipsQueued) {
-        public static final Terms AT_ONCE = new Terms(0, false, false);
+    public record Terms(long patienceMillis, boolean mayLinger, boolean skipsQueued, long unawaitedMillis) {
+        public static final Terms AT_ONCE = atOnce(0);
+
+        public static Terms atOnce(long unawaitedMillis) {
+            return new Terms(0, false, false, unawaitedMillis);
+        }
     }
 
     /** Reads what follows the shard, and shares the reader's array. */
@@ -62,7 +67,7 @@ public final class WriteCall {
         }
         spellings = in.list(ByteReader::string);
         id = RequestId.read(in);
-        terms = new Terms(in.smallVarint(), in.bool(), in.bool());
+        terms = new Terms(in.smallVarint(), in.bool(), in.bool(), in.hasMore() ? in.smallVarint() : 0);
         if (highestWay / 2 >= spellings.size()) {
             throw new MalformedException("a part lacks its spelling");
         }
@@ -160,10 +165,11 @@ public final class WriteCall {
         /** It may be called again, for another copy. */
         public ByteWriter finish(RequestId id, Terms terms) {
             out.resize(endOfParts);
-            return id.writeTo(out.strings(spellings))
+            id.writeTo(out.strings(spellings))
                     .varint(terms.patienceMillis)
                     .bool(terms.mayLinger)
                     .bool(terms.skipsQueued);
+            return terms.unawaitedMillis == 0 ? out : out.varint(terms.unawaitedMillis);
         }
     }
 }
