@@ -98,10 +98,14 @@ class WriteCallTest {
         cluster.world.network().setFilter(sent -> {
             if (sent.lane() == Network.Lane.REPLICATION
                     && sent.to().equals(gateway)
-                    && Envelope.decode(sent.bytes()).group() == whole.home()
-                    && Envelope.decode(sent.bytes()).message() instanceof Message.Append append) {
-                appends.add((int)
-                        append.entries().stream().filter(Entry::isProposal).count());
+                    && Envelope.decode(sent.bytes()).group() == whole.home()) {
+                // The gateway gets the entries from the leader, or from the other follower.
+                List<Entry> entries = switch (Envelope.decode(sent.bytes()).message()) {
+                    case Message.Append append -> append.entries();
+                    case Message.Forwarded forwarded -> forwarded.append().entries();
+                    default -> List.of();
+                };
+                appends.add((int) entries.stream().filter(Entry::isProposal).count());
             }
             return true;
         });
