@@ -35,10 +35,22 @@ lookup cheapest and so the ratio worst. Each cell has three alternating runs. Co
 | | Spread | 2.32 to 2.54 | 2.86 to 3.10 | 3.79 to 4.31 | 2.84 to 3.51 |
 
 The target was 1.5 times a plain lookup. By the medians, devices cost 1.2 times, and with a limit up to 1.3. With the hash it is 1.46 on a whole
-tenant and **1.63 on a spread one**, which misses. The profile is flat: unpacking the address, SHA-256, and 80 more bytes to write. A stored
+tenant and 1.63 on a spread one, which missed. The profile is flat: unpacking the address, SHA-256, and 80 more bytes to write. A stored
 hash would save part of that, for 32 bytes an email.
 
-Just before the last step, default lookups cost 5.7 to 6.1 plain and at most 7.2 typed. Without pipelining they cost 12 to 15, and at most
+A later profile had three things that could go: comparing each member's type as a string, unpacking texts through a scratch array,
+and scanning `types=` byte by byte. These rows are of a spread tenant, with plain and typed lookups taking turns every quarter of a second.
+
+| Step | With the hash, against a plain lookup | Median |
+|---|---|---|
+| Before | 1.52, 1.60, 1.62, 1.65 | 1.61 |
+| A table of built-in types for each filter, and texts unpacked in place, alternating with the row above | 1.49, 1.51, 1.53, 1.58 | 1.52 |
+| `types=` is compared with the last one first | 1.47, 1.49, 1.49, 1.50, 1.55 | 1.49 |
+
+That is at the target and not safely under it. The first two changes were not timed apart. A whole tenant now has 1.39 to 1.50. What
+remains is the hash at 5% of the time, writing the members at 5%, and a longer request and answer. A cheaper plain lookup will raise the ratio again.
+
+Just before the first table's last step, default lookups cost 5.7 to 6.1 plain and at most 7.2 typed. Without pipelining they cost 12 to 15, and at most
 17. With 60 members a plain lookup cost 18 to 20, and one that listed 20 devices 32.
 
 A spread tenant's typed lookup is answered from the tables only on a node that has both the index entry and the profile, as each of three

@@ -147,7 +147,7 @@ public final class PackedIdentifier {
 
     /** Puts the value in an array of {@link PackedText#BYTES_MAX}, and returns its length. */
     static int unpackValue(byte[] bytes, int offset, byte[] text) {
-        return PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset), text);
+        return PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset), text, 0);
     }
 
     /** The same with its ASCII letters in lower case. */
@@ -164,15 +164,15 @@ public final class PackedIdentifier {
         return type(bytes, offset) + ':' + value(bytes, offset);
     }
 
-    /** Appends the same as UTF-8, by way of an array of {@link PackedText#BYTES_MAX}. */
-    public static void writeText(byte[] bytes, int offset, byte[] scratch, ByteWriter out) {
+    /** Appends the same as UTF-8. */
+    public static void writeText(byte[] bytes, int offset, ByteWriter out) {
         Kind kind = kind(bytes, offset);
         if (kind == Kind.OTHER) {
             out.raw(bytes, offset + 2, bytes[offset + 1]);
         } else {
             out.raw(TYPE_NAMES[kind.ordinal()]);
         }
-        out.u8(':').raw(scratch, 0, unpackValue(bytes, offset, scratch));
+        PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset), out.u8(':'));
     }
 
     public static boolean equal(byte[] a, int offsetA, byte[] b, int offsetB) {

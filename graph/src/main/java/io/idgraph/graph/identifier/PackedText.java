@@ -173,26 +173,32 @@ public final class PackedText {
 
     static byte[] unpack(int encoding, byte[] bytes, int offset) {
         byte[] text = new byte[encoding == UUID ? UUID_LENGTH : textLength(bytes, offset)];
-        unpack(encoding, bytes, offset, text);
+        unpack(encoding, bytes, offset, text, 0);
         return text;
     }
 
+    /** Appends the text. */
+    static void unpack(int encoding, byte[] bytes, int offset, ByteWriter out) {
+        out.reserve(encoding == UUID ? UUID_LENGTH : textLength(bytes, offset));
+        out.resize(out.size() + unpack(encoding, bytes, offset, out.array(), out.size()));
+    }
+
     /** Returns the text's length. */
-    static int unpack(int encoding, byte[] bytes, int offset, byte[] text) {
+    static int unpack(int encoding, byte[] bytes, int offset, byte[] text, int start) {
         if (encoding == UUID) {
-            unpackUuid(bytes, offset, text);
+            unpackUuid(bytes, offset, text, start);
             return UUID_LENGTH;
         }
         int length = textLength(bytes, offset);
         int payload = offset + lengthBytes(length);
         switch (encoding) {
-            case HEX -> unpackHex(bytes, payload, text, 0, length);
+            case HEX -> unpackHex(bytes, payload, text, start, start + length);
             case PLUS_HEX -> {
-                text[0] = '+';
-                unpackHex(bytes, payload, text, 1, length);
+                text[start] = '+';
+                unpackHex(bytes, payload, text, start + 1, start + length);
             }
-            case BASE_40 -> unpackBase40(bytes, payload, text, length);
-            default -> System.arraycopy(bytes, payload, text, 0, length);
+            case BASE_40 -> unpackBase40(bytes, payload, text, start, start + length);
+            default -> System.arraycopy(bytes, payload, text, start, length);
         }
         return length;
     }
@@ -281,11 +287,11 @@ public final class PackedText {
         return HEX_VALUES[text[at] & 0xFF] << 4 | HEX_VALUES[text[at + 1] & 0xFF];
     }
 
-    private static void unpackUuid(byte[] bytes, int offset, byte[] text) {
-        LittleEndian.putLong(text, 0, eightDigits(bytes, offset));
-        putAroundDash(eightDigits(bytes, offset + 4), text, 9);
-        putAroundDash(eightDigits(bytes, offset + 8), text, 19);
-        LittleEndian.putLong(text, 28, eightDigits(bytes, offset + 12));
+    private static void unpackUuid(byte[] bytes, int offset, byte[] text, int start) {
+        LittleEndian.putLong(text, start, eightDigits(bytes, offset));
+        putAroundDash(eightDigits(bytes, offset + 4), text, start + 9);
+        putAroundDash(eightDigits(bytes, offset + 8), text, start + 19);
+        LittleEndian.putLong(text, start + 28, eightDigits(bytes, offset + 12));
     }
 
     private static void putAroundDash(long digits, byte[] text, int at) {
@@ -313,20 +319,25 @@ public final class PackedText {
         return HEX_DIGITS[bytes[payload + index / 2] >> (index % 2 == 0 ? 4 : 0) & 0xF];
     }
 
-    private static void unpackBase40(byte[] bytes, int payload, byte[] text, int length) {
+    private static void unpackBase40(byte[] bytes, int payload, byte[] text, int start, int end) {
         int at = payload;
-        int i = 0;
-        for (; i + 1 < length; i += 3, at += 2) {
-            int group = (bytes[at] & 0xFF) << 8 | (bytes[at + 1] & 0xFF);
-            text[i] = BASE_40_DIGITS[group / 1600];
-            text[i + 1] = BASE_40_DIGITS[group / 40 % 40];
-            if (i + 2 < length) {
-                text[i + 2] = BASE_40_DIGITS[group % 40];
-            }
+        int i = start;
+        // A group has three digits. The fourth byte of each store is overwritten by what follows.
+        for (; i + Integer.BYTES <= end; i += 3, at += 2) {
+            LittleEndian.putInt(text, i, threeDigits(bytes, at));
         }
-        if (i < length) {
-            text[i] = BASE_40_DIGITS[bytes[at]];
+        int digits = end - i > 1 ? threeDigits(bytes, at) : i < end ? BASE_40_DIGITS[bytes[at]] : 0;
+        for (; i < end; i++, digits >>>= Byte.SIZE) {
+            text[i] = (byte) digits;
         }
+    }
+
+    private static int threeDigits(byte[] bytes, int at) {
+        int group = (bytes[at] & 0xFF) << 8 | (bytes[at + 1] & 0xFF);
+        int firstTwo = group / 40;
+        return BASE_40_DIGITS[firstTwo / 40]
+                | BASE_40_DIGITS[firstTwo % 40] << Byte.SIZE
+                | BASE_40_DIGITS[group % 40] << (2 * Byte.SIZE);
     }
 
     private static int textLength(byte[] bytes, int offset) {

@@ -15,6 +15,7 @@ import java.util.Set;
 
 /** Writes the members of a profile that a {@link MemberFilter} lets through. One thread can use it again and again. */
 public final class MemberSelection {
+    private static final Kind[] KINDS = Kind.values();
     private static final int UNTRIMMED_MIN = 256;
     private static final Comparator<Sighting> LATEST_FIRST = (a, b) -> Long.compare(b.seen, a.seen);
 
@@ -32,6 +33,9 @@ public final class MemberSelection {
 
     /** The place of {@code email_sha256} among the filter's types, or -1. */
     private int hashType;
+
+    /** The same for each built-in type. */
+    private final int[] typesOfKinds = new int[KINDS.length];
 
     private Sighting[] kept = {};
     private int[] countsByType = {};
@@ -62,21 +66,26 @@ public final class MemberSelection {
         return finish(out);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A connection's lookups share one filter.
     private void begin(MemberFilter wanted) {
-        filter = wanted;
-        types = wanted.types().isEmpty() ? new ArrayList<>() : wanted.types();
-        hashType = types.indexOf(Kind.EMAIL_HASH);
+        if (wanted != filter || wanted.types().isEmpty()) {
+            filter = wanted;
+            types = wanted.types().isEmpty() ? new ArrayList<>() : wanted.types();
+            hashType = types.indexOf(Kind.EMAIL_HASH);
+            for (Kind kind : KINDS) {
+                typesOfKinds[kind.ordinal()] = types.indexOf(kind.type());
+            }
+        }
         count = 0;
         hashes = 0;
         trimAt = wanted.readsSeenTimes() ? UNTRIMMED_MIN : Integer.MAX_VALUE;
     }
 
     private void offer(byte[] array, int offset, long seen) {
-        String name = PackedIdentifier.type(array, offset);
-        if (filter.types().isEmpty() && !types.contains(name)) {
-            types.add(name);
-        }
-        int type = types.indexOf(name);
+        Kind kind = PackedIdentifier.kind(array, offset);
+        int type = kind == Kind.OTHER || filter.types().isEmpty()
+                ? placeOf(PackedIdentifier.type(array, offset))
+                : typesOfKinds[kind.ordinal()];
         if (type >= 0 && type != hashType) {
             keep(array, offset, type, seen);
         }
@@ -93,6 +102,13 @@ public final class MemberSelection {
                 keep(hash, 0, hashType, seen);
             }
         }
+    }
+
+    private int placeOf(String type) {
+        if (filter.types().isEmpty() && !types.contains(type)) {
+            types.add(type);
+        }
+        return types.indexOf(type);
     }
 
     private void keep(byte[] array, int offset, int type, long seen) {

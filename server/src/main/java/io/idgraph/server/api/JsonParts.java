@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.identifier.PackedIdentifier;
-import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.HeldPair;
@@ -27,8 +26,6 @@ final class JsonParts {
 
     private static final int LINK_BYTES = 160;
 
-    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[PackedText.BYTES_MAX]);
-
     private JsonParts() {}
 
     /** For answers that are written without a generator. */
@@ -42,7 +39,7 @@ final class JsonParts {
     static void identifier(ByteWriter out, byte[] packed, int offset) {
         out.u8('"');
         if (PackedIdentifier.isKnownLowerCase(packed, offset)) {
-            PackedIdentifier.writeText(packed, offset, SCRATCH.get(), out);
+            PackedIdentifier.writeText(packed, offset, out);
         } else {
             out.raw(JsonStringEncoder.getInstance().quoteAsUTF8(PackedIdentifier.text(packed, offset)));
         }

@@ -101,10 +101,13 @@ final class LookupTarget {
 
     private @Nullable List<String> readTypes(byte[] bytes, int end) {
         int start = at;
-        while (at < end && bytes[at] != '&') {
-            at++;
-        }
-        if (!Arrays.equals(lastTypesText, 0, lastTypesText.length, bytes, start, at)) {
+        at = Math.min(end, start + lastTypesText.length);
+        if ((at < end && bytes[at] != '&')
+                || !Arrays.equals(lastTypesText, 0, lastTypesText.length, bytes, start, at)) {
+            at = start;
+            while (at < end && bytes[at] != '&') {
+                at++;
+            }
             lastTypesText = Arrays.copyOfRange(bytes, start, at);
             List<String> types = List.of(
                     new String(lastTypesText, US_ASCII).replace("%2C", ",").split(",", -1));
