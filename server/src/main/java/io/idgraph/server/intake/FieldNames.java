@@ -25,11 +25,19 @@ final class FieldNames {
                             + " primaryphone userphone customerphone contactphone workphone homephone")
                     .split(" ", -1));
 
+    private static final int LETTER_BITS = 31;
+
     private final byte[][] names;
 
-    /** Takes names of lower-case letters. */
+    /** By first letter, a bit for each second letter. Most of an event's fields are ruled out by those two. */
+    private final int[] openings = new int[LETTER_BITS + 1];
+
+    /** Takes names of at least two lower-case letters. */
     FieldNames(String... names) {
         this.names = Stream.of(names).map(name -> name.getBytes(US_ASCII)).toArray(byte[][]::new);
+        for (byte[] name : this.names) {
+            openings[name[0] & LETTER_BITS] |= 1 << (name[1] & LETTER_BITS);
+        }
     }
 
     boolean mayStartWith(int first) {
@@ -38,12 +46,21 @@ final class FieldNames {
 
     /** Whether the scanner's text is one of them. */
     boolean match(JsonScanner json) {
+        if (json.textLength() < 2 || !mayOpenWith(json.text()[json.textStart()], json.text()[json.textStart() + 1])) {
+            return false;
+        }
         for (byte[] name : names) {
             if (matches(name, json.text(), json.textStart(), json.textEnd())) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean mayOpenWith(int first, int second) {
+        return (openings[first & LETTER_BITS] >>> (second & LETTER_BITS) & 1) != 0
+                || isPunctuation(first)
+                || isPunctuation(second);
     }
 
     private static boolean matches(byte[] name, byte[] text, int start, int end) {

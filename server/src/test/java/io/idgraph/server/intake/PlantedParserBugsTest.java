@@ -17,7 +17,12 @@ class PlantedParserBugsTest {
     @MethodSource("io.idgraph.testkit.PlantedBugs#ofThisModule")
     void itsTestCatches(Path bug, @TempDir Path classes) throws Exception {
         assertThat(PlantedBugs.failureOf(
-                        bug, classes, JsonScannerTest.class, TenantTableTest.class, PipelinedLookupsTest.class))
+                        bug,
+                        classes,
+                        FieldNamesTest.class,
+                        JsonScannerTest.class,
+                        TenantTableTest.class,
+                        PipelinedLookupsTest.class))
                 .isNotInstanceOf(LinkageError.class);
     }
 }
