@@ -19,6 +19,11 @@ public record CpuUse(double running, double waiting, double stolen, double ofAll
 
     private static final double STOLEN_PER_RUNNING = 2 / 3.0;
 
+    /** A busy host steals less than this from several guests by turns, and leaders would only chase each other. */
+    private static final double PLAINLY_STOLEN_PER_RUNNING = 1.2;
+
+    private static final double BUSY = 0.5;
+
     /** The node's own traffic can keep other processes as busy as the node, but not this many times as busy. */
     private static final double CROWDED_OUT = 3;
 
@@ -32,17 +37,21 @@ public record CpuUse(double running, double waiting, double stolen, double ofAll
      * only overloaded, and its work would overload the next one too.
      */
     public boolean isStarved() {
-        return isStarved(1);
+        return isCrowdedOut(1) || isRobbed(STOLEN_PER_RUNNING);
     }
 
-    /** The same beyond doubt, so that the work would be done sooner on any sound machine. */
+    /** The same beyond doubt, and for a loop so busy that its work would be done much sooner on any sound machine. */
     public boolean isPlainlyStarved() {
-        return isStarved(CROWDED_OUT);
+        return isCrowdedOut(CROWDED_OUT) || (isRobbed(PLAINLY_STOLEN_PER_RUNNING) && running + waiting > BUSY);
     }
 
-    private boolean isStarved(double waitingPerRunning) {
-        boolean isRobbed = stolen > Math.max(STOLEN_MIN, STOLEN_PER_RUNNING * running);
-        boolean isCrowdedOut = running + waiting > SATURATED && waiting > waitingPerRunning * running;
-        return (isRobbed || isCrowdedOut) && ofAllCores < OF_ALL_CORES_WHEN_STARVED;
+    private boolean isRobbed(double stolenPerRunning) {
+        return stolen > Math.max(STOLEN_MIN, stolenPerRunning * running) && ofAllCores < OF_ALL_CORES_WHEN_STARVED;
+    }
+
+    private boolean isCrowdedOut(double waitingPerRunning) {
+        return running + waiting > SATURATED
+                && waiting > waitingPerRunning * running
+                && ofAllCores < OF_ALL_CORES_WHEN_STARVED;
     }
 }

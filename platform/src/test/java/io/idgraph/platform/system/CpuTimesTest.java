@@ -33,7 +33,9 @@ class CpuTimesTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "half stolen and far from full,  40, 20,  5,  40, 40, true,  true",
+        "half stolen and far from full,  40, 20,  5,  40, 40, true,  false",
+        "60% stolen and far from full,   60, 24,  5,  40, 60, true,  true",
+        "the same with little to do,     25, 10,  2,  20, 30, true,  false",
         "a tenth stolen,                 55, 50, 10, 100, 10, false, false",
         "half stolen with nothing to do, 10,  5,  0,  10, 10, false, false",
         "stopped two thirds of the time, 90, 25, 10,  60,  0, true,  true",

@@ -11,8 +11,10 @@ public final class CpuWatch {
     /** A collection or a pause spans no more than two. */
     private static final int READINGS_TO_CONFIRM = 3;
 
-    /** A node that leads nothing looks well sooner than it is. By this time the planner has heard of it. */
-    private static final long LASTS_MILLIS = 20_000;
+    // A node that leads nothing looks well sooner than it is. So it counts as starved for longer, the longer it has
+    // been.
+    private static final long LASTS_MILLIS_PER_READING = 1_000;
+    private static final long LASTS_MILLIS_MAX = 20_000;
 
     private static final int READINGS_WHEN_LASTING = 10;
 
@@ -31,7 +33,10 @@ public final class CpuWatch {
             nextReadingAt = now + READING_MILLIS;
             starvedReadings = meter.get().isPlainlyStarved() ? starvedReadings + 1 : 0;
             isLasting = isStarved(now) && (isLasting || starvedReadings >= READINGS_WHEN_LASTING);
-            starvedUntil = starvedReadings >= READINGS_TO_CONFIRM ? now + LASTS_MILLIS : starvedUntil;
+            if (starvedReadings >= READINGS_TO_CONFIRM) {
+                long millis = Math.min(LASTS_MILLIS_MAX, LASTS_MILLIS_PER_READING * starvedReadings);
+                starvedUntil = Math.max(starvedUntil, now + millis);
+            }
         }
     }
 
