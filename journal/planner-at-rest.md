@@ -51,4 +51,7 @@ What remains of the changes of leader is about three for each burst, which is th
 | Clear a home's loops only while it is busy | The balancer would fill them each night, and clear them each morning. A tenant of eight slices or more keeps what it was given |
 | Count the tunnel's CPU as the node's own | A node cannot know which other process works for it |
 
-The numbers live in the control leader's memory, so a new leader starts without them.
+## What we got wrong
+
+We first kept the numbers only in the control leader's memory, thinking that it seldom changes. In [the rehearsal](rehearsal.md) it changed twice in ten minutes, since a starved leader
+now hands over by itself. Fifteen seconds after the second change, six replicas were on their way to the worst machine. From level 3 each loop therefore keeps its own number, and reports it.

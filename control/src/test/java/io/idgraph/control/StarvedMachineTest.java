@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.simulated.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,23 @@ class StarvedMachineTest {
         long replicas = replicas();
         cluster.world.runFor(50_000);
         assertThat(replicas()).isEqualTo(replicas);
+    }
+
+    @Test
+    void aNewControlLeaderDoesNotFillTheMachineThatWasEmptied() {
+        start(1, 6);
+        node = "n4";
+        starve(node);
+        cluster.awaitView("n0", 180_000, view -> BareCluster.replicasOn(view, node) == 0);
+        feed();
+        cluster.world.runFor(30_000);
+
+        String leader = view().controlLeader();
+        cluster.replicas(leader).group(ShardEntry.CONTROL_GROUP).transferLeadership(leader.equals("n0") ? "n1" : "n0");
+        cluster.world.runFor(120_000);
+
+        assertThat(view().controlLeader()).isNotEqualTo(leader);
+        assertThat(replicas()).isZero();
     }
 
     @Test

@@ -37,6 +37,9 @@ public enum Feature {
     /** A follower tells its leader when it is starved of CPU, and a leader that is hands over by itself. */
     STARVED_FITNESS(Levels.THIRD),
 
+    /** A heartbeat says for how long its loop has been starved, so that a new control leader knows. */
+    STARVED_TIME(Levels.THIRD),
+
     /** A checkpoint's frames are sent ahead of the requests for them, so a copy is not bound by round trips. */
     FRAMES_AHEAD(Levels.THIRD),
 

@@ -53,7 +53,7 @@ public final class LeaderRequests {
             Report report = Report.read(in);
             int knownRoster = in.i32();
             if (report.load() != null && in.remaining() > 0) {
-                report = report.withLoad(report.load().withIdentifiersFrom(in));
+                report = report.withLoad(report.load().withEndFrom(in));
             }
             return answerHeartbeat(report, knownRoster, knownVersion);
         }

@@ -75,6 +75,7 @@ final class Reports {
             if (report.load().starved()) {
                 efforts.noteStarved(report.info().id(), now);
             }
+            efforts.recallStarved(report.info().id(), report.load().starvedSeconds(), now);
         }
     }
 

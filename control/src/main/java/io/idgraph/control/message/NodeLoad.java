@@ -18,6 +18,7 @@ import java.util.TreeMap;
  * @param shards those that it leads
  * @param busyPercent how much its loop used of the CPU that it could have had
  * @param starved whether its machine kept its loop waiting for a core
+ * @param starvedSeconds for how long it has lately, or 0 if the heartbeat does not say
  * @param lookupsPerSecond what came in through it, for its busiest tenants
  */
 public record NodeLoad(
@@ -25,13 +26,14 @@ public record NodeLoad(
         NodeMemory memory,
         int busyPercent,
         boolean starved,
+        int starvedSeconds,
         Map<Integer, Integer> lookupsPerSecond) {
     static NodeLoad read(ByteReader in) {
         List<ShardLoad> shards = in.list(load -> new ShardLoad(
                 load.smallVarint(), load.varint(), load.list(NodeLoad::readTenant), Footprint.read(load)));
         Map<Integer, Integer> lookups = new TreeMap<>();
         in.list(item -> lookups.put(item.smallVarint(), item.smallVarint()));
-        return new NodeLoad(shards, NodeMemory.read(in), in.smallVarint(), in.bool(), lookups);
+        return new NodeLoad(shards, NodeMemory.read(in), in.smallVarint(), in.bool(), 0, lookups);
     }
 
     void writeTo(ByteWriter out) {
@@ -47,19 +49,20 @@ public record NodeLoad(
         out.add(memory::writeTo).varint(busyPercent).bool(starved);
     }
 
-    /** These end a heartbeat. */
+    /** These end a heartbeat, but for {@link #starvedSeconds} from level 3. */
     public void writeIdentifiers(ByteWriter out) {
         shards.forEach(shard -> shard.tenants().forEach(tenant -> out.varint(tenant.identifiers())));
     }
 
-    public NodeLoad withIdentifiersFrom(ByteReader in) {
+    public NodeLoad withEndFrom(ByteReader in) {
         List<ShardLoad> counted = new ArrayList<>();
         for (ShardLoad shard : shards) {
             List<TenantLoad> tenants = new ArrayList<>();
             shard.tenants().forEach(tenant -> tenants.add(tenant.withIdentifiers(in.varint())));
             counted.add(new ShardLoad(shard.shard(), shard.bytes(), tenants, shard.unlisted()));
         }
-        return new NodeLoad(counted, memory, busyPercent, starved, lookupsPerSecond);
+        int seconds = in.hasMore() ? in.smallVarint() : 0;
+        return new NodeLoad(counted, memory, busyPercent, starved, seconds, lookupsPerSecond);
     }
 
     private static TenantLoad readTenant(ByteReader in) {

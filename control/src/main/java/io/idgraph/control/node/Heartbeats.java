@@ -1,6 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.message.LeaderRoster;
@@ -159,6 +160,9 @@ public final class Heartbeats {
             out.add(report.withLoad(load)::writeTo).i32(roster.checksum());
             if (load != null) {
                 load.writeIdentifiers(out);
+                if (Feature.STARVED_TIME.isOnAt(copy.catalog().level())) {
+                    out.varint(load.starvedSeconds());
+                }
             }
         };
 

@@ -3,6 +3,7 @@ package io.idgraph.control.node;
 import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.message.NodeLoad;
+import io.idgraph.control.placement.StarvedTime;
 import io.idgraph.platform.CpuUse;
 import io.idgraph.platform.Loop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -21,6 +22,7 @@ public final class LoadMeter {
     private final Supplier<CpuUse> cpuMeter;
     private final Int2IntOpenHashMap lookups = new Int2IntOpenHashMap();
     private final Map<Integer, Double> rates = new TreeMap<>();
+    private final StarvedTime starved = new StarvedTime();
     private Supplier<NodeMemory> memory = () -> NodeMemory.EMPTY;
     private long sinceNanos;
 
@@ -54,6 +56,10 @@ public final class LoadMeter {
                 .limit(TENANTS_REPORTED_MAX)
                 .forEach(
                         tenant -> busiest.put(tenant.getKey(), tenant.getValue().intValue()));
-        return new NodeLoad(shards, memory.get(), (int) (100 * cpu.busy()), cpu.isStarved(), busiest);
+        if (cpu.isStarved()) {
+            starved.note(loop.millis());
+        }
+        int starvedSeconds = (int) starved.seconds(loop.millis());
+        return new NodeLoad(shards, memory.get(), (int) (100 * cpu.busy()), cpu.isStarved(), starvedSeconds, busiest);
     }
 }

@@ -61,6 +61,10 @@ public final class Efforts {
         starvation.note(LoopIds.nodeOf(loop), now);
     }
 
+    public void recallStarved(String loop, int seconds, long now) {
+        starvation.recall(LoopIds.nodeOf(loop), seconds, now);
+    }
+
     public Map<String, Effort> all(long now) {
         double hotAbove = Math.max(HOT, TIMES_AVERAGE_WHEN_HOT * totalBusy / samples.size());
         restEnds.values().removeIf(end -> end <= now);

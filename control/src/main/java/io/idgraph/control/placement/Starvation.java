@@ -13,55 +13,49 @@ final class Starvation {
     /** A single report may be of a hiccup. */
     private static final long CONFIRMED_AFTER_MILLIS = 8_000;
 
-    /** A little longer than the time between two reports of a loop. */
-    private static final long REPORT_LASTS_MILLIS = 7_500;
-
     /** For the effect of a step to show. */
     private static final long STEP_MILLIS = 15_000;
-
-    private static final double HALF_LIFE_MILLIS = 600_000;
 
     private final Map<String, Case> cases = new HashMap<>();
 
     private static final class Case {
+        final StarvedTime time = new StarvedTime();
         long starvedSince;
-        long starvedUntil = Long.MIN_VALUE;
         long nextStep;
         long notedAt;
-        double millisWhenNoted;
 
         Relief relief(long now) {
-            if (now >= starvedUntil || notedAt - starvedSince < CONFIRMED_AFTER_MILLIS) {
+            if (!time.isStarved(now) || notedAt - starvedSince < CONFIRMED_AFTER_MILLIS) {
                 return Relief.NONE;
             }
             return now >= nextStep ? Relief.REPLICAS : Relief.LEADERS;
-        }
-
-        double seconds(long now) {
-            return millisWhenNoted * Math.pow(0.5, (now - notedAt) / HALF_LIFE_MILLIS) / 1_000;
         }
     }
 
     /** One of the node's loops says that it is starved. */
     void note(String node, long now) {
-        cases.values().removeIf(old -> old.seconds(now) < 1);
+        cases.values().removeIf(old -> old.time.seconds(now) < 1);
         Case known = cases.computeIfAbsent(node, _ -> new Case());
         if (known.relief(now) == Relief.NONE) {
             known.nextStep = now + STEP_MILLIS;
         }
-        if (now >= known.starvedUntil) {
+        if (!known.time.isStarved(now)) {
             known.starvedSince = now;
         }
-        long until = now + REPORT_LASTS_MILLIS;
-        known.millisWhenNoted = 1_000 * known.seconds(now) + (until - Math.max(now, known.starvedUntil));
         known.notedAt = now;
-        known.starvedUntil = until;
+        known.time.note(now);
     }
 
-    /** For how long the node has been starved. What is ten minutes old counts half. */
+    /** One of the node's loops gives its own count, which goes back before this leader's term. */
+    void recall(String node, int seconds, long now) {
+        if (seconds > 0) {
+            cases.computeIfAbsent(node, _ -> new Case()).time.raiseTo(seconds, now);
+        }
+    }
+
     double seconds(String node, long now) {
         Case known = cases.get(node);
-        return known == null ? 0 : known.seconds(now);
+        return known == null ? 0 : known.time.seconds(now);
     }
 
     /** By node. If over a third are starved, the rest could not carry their work, and none is relieved. */

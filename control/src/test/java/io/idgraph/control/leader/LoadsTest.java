@@ -26,6 +26,6 @@ class LoadsTest {
 
     private static NodeLoad atPosition(long position) {
         var home = new ShardLoad.TenantLoad(1, 0, 0, position, List.of(1));
-        return new NodeLoad(List.of(new ShardLoad(1, 0, List.of(home))), NodeMemory.EMPTY, 0, false, Map.of());
+        return new NodeLoad(List.of(new ShardLoad(1, 0, List.of(home))), NodeMemory.EMPTY, 0, false, 0, Map.of());
     }
 }
