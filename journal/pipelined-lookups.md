@@ -104,3 +104,18 @@ would remove the cause. Neither was tried.
 
 `PipelinedLookupsTest` ends the waits by hand, in any order, and holds 600 mutated targets against the router's answers. It catches
 four planted bugs: a head with another key, a tenant with the same hash, a bare plus, and an overtaken answer.
+
+## Whether to give the millisecond back
+
+The longer interval also holds for single lookups on idle connections. Two clusters of three nodes ran side by side on an EPYC, at 140,000 events a second. It is one run.
+
+| Longest interval | Lookup thread, µs an event | Median and p99, ms | With default lookups: all but the compiler, µs an event | Median and p99, ms |
+|---|---|---|---|---|
+| 1 ms | 3.76 | 0.9, 3.5 | 23.2 | 1.9, 11.0 |
+| **3 ms** | 3.42 | 1.3, 8.6 | 21.0 | 2.5, 11.0 |
+
+So it buys a tenth of the thread, and a tenth of everything with default lookups, whose rounds get larger. It stays. In that run default lookups added 4.7 µs an event, timed
+14 seconds after the first of them, and so partly in code that was not yet optimised.
+
+A new profile of single lookups, at 17.3 µs, has 28% in `send`, 8% in `recv`, and 8% in sleeping and polling. The tables and the tenant's objects take 23%, the head and target 7%, and the metrics 2%.
+No Java method has over 4%. We changed nothing here.

@@ -71,3 +71,20 @@ restarted in turn, each way twice. All had the cache.
 | With `--warm-up 20` | 64, 72 | 520, 1,692 |
 
 Neither keeps 250 ms, and two runs each do not show that they are equal. So the option stays.
+
+The warm-up is [now the default](warm-rejoin.md).
+
+## A later profile of full batches
+
+The loops took 70% of the nodes' time without the compiler, the HTTP threads 19%, and the disk's 11%. New links were a third of the loop.
+
+A quarter of the HTTP thread went to exceptions. A replayed file's tenants have no phone region, and libphonenumber throws for each national number. Such numbers are now refused before it.
+These are ns an event, from three alternating runs of the parser alone.
+
+| | Before | After |
+|---|---|---|
+| A cookie and a national number, without a region | 6,143, 6,384, 5,477 | 220, 220, 227 |
+| Segment's format, with other names ruled out by two letters | 2,035, 2,070, 1,898 | 1,848, 1,849, 1,882 |
+
+Jackson needs a third of that time for the tokens alone. A seventh of ours is a first pass over the body, which finds the key before any event is read. In field traffic the parser's 1.0 µs
+has no part over 0.2. A number that is impossible in its tenant's region still costs up to 20 µs, in the library.
