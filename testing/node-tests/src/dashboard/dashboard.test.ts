@@ -32,7 +32,8 @@ const queries = dashboard.panels.flatMap(({ title, targets = [] }) => targets.ma
 /** Gives the way to ask it. */
 async function startPrometheus(context: TestContext, cluster: Cluster) {
   const directory = await mkdtemp(join(tmpdir(), "idgraph-prometheus-"));
-  const { key } = await cluster.call<{ key: string }>(0, "POST", "/v1/keys", { scope: "metrics" });
+  // A node that is left alone takes any other key for only 25 seconds.
+  const key = await cluster.adminKey();
   const job = {
     job_name: VARIABLES.$job,
     scrape_interval: "2s",
