@@ -105,6 +105,8 @@ whole line once its first request has waited over 3 s in vain, and that test pas
 
 ## What stays
 
+[The next step](floods-and-sick-leaders.md) changed several of these.
+
 - **Writes still have three ways into the log,** and two stores of idempotency records. Joining them changes entries and checkpoints.
 - **`Pacer` still decides** whom a shard waits for, and at what rate. Only its enforcement moved to the grants. `BatchLine` and the
   parser's 2 seconds stay as last defences.
