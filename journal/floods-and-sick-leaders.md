@@ -25,7 +25,8 @@ runs of each build,** and none in the third. No checked answer was wrong.
 
 The changes were not timed one by one. The tenants' trials came right after the slow node's, whose mark then lasted 20 seconds.
 
-REGRESSION
+**The neighbours of a cooperating flood fared worse,** and the flooding tenant saved less: 18, 94 and 39 thousand events a second, against 115, 122 and 288. The suspect is that build's
+[window](#a-tenants-window), which has since been changed. Replicas that the planner moved off the slow node are another. Neither was confirmed on real nodes.
 
 ## A leader that lacks CPU
 
@@ -59,8 +60,8 @@ Such a request now keeps only its count, and the survivor space is twice as larg
 ## A flooding tenant
 
 Its events are skipped after its first link, so retractions alone still pass. An event that is handed back cost the parser and the HTTP thread about 1.0 µs, and now 0.8: passing
-over JSON is nearly half of reading it. A skipper that only counts quotes and braces might save 0.15 more, and was not built. Asking a sender of nothing else to stay away
-for 3 seconds cuts the number of such events instead.
+over JSON is nearly half of reading it. A skipper that only counts quotes and braces might save 0.15 more, and was not built. A sender of nothing else is now asked to stay away
+for 3 seconds, and the runs are too noisy to show what that gains.
 
 The credit was sized by what is saved, but events that would be handed back held it while they were read. The line then grew beside idle cores. They now have an allowance.
 
@@ -68,8 +69,11 @@ An account whose writes have all been refused for half a second gets 256 KiB. In
 
 ## A tenant's window
 
-A whole tenant could have 4 MiB proposed. It now has what it runs in two round trips plus 100 ms, from 256 KiB to 8 MiB. In floods of its own an erasure's median was 0.2 to 0.4 s on
-three nodes, and the longest 1.0. We did not time the old window the same way.
+A whole tenant could have 4 MiB proposed. The first new window was what it runs in twice its quickest commit plus 100 ms, from 256 KiB to 8 MiB. In floods of its own an
+erasure's median was then 0.2 to 0.4 s on three nodes, and the longest 1.0. We did not time the old window the same way.
+
+That was a wrong guess. On busy nodes most commits take far longer than the quickest, so the window lowers the rate, which lowers the window. A model shows the collapse. The window
+is now also at least 600 ms of the tenant's rate, up to the old 4 MiB. So only a slow tenant has less than before, and only a distant one more.
 
 ## What lost, or stays
 

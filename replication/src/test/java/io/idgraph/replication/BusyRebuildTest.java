@@ -50,11 +50,12 @@ class BusyRebuildTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void besideThreeSoundVotersItSetsNoPaceUntilItsMoveIsLongOverdue(long seed) {
+    void besideThreeSoundVotersItSetsNoPace(long seed) {
         start(seed, 4);
         cluster.start("c");
         cluster.awaitAgreement();
         Group group = cluster.group("a", 0);
+        group.awaitLearners(_ -> false);
         group.moveTo(List.of("a", "b", "d"));
         assertThat(writeUntil(() -> cluster.ledger("d", 0) != null, 60)).isTrue();
         cluster.ledger("d", 0).setMillisPerValue(5 * WRITE_MILLIS);
@@ -62,7 +63,6 @@ class BusyRebuildTest {
         int before = cluster.history(0).size();
         writeUntil(() -> false, 120);
         assertThat(cluster.history(0).size() - before).isGreaterThan(108_000 / WRITE_MILLIS);
-        assertThat(writeUntil(() -> group.voters().contains("d"), 1_500)).isTrue();
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,23 @@ class LaggingReplicaTest {
             writeTwiceASecond(cluster, 1);
         }
         assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
+    }
+
+    @Test
+    void aSlowLearnerBesideSoundVotersIsWaitedForOnlyOnceItsMoveIsLongOverdue() {
+        var cluster = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
+        cluster.write(5);
+        cluster.lead("a");
+        cluster.group("a", 0).awaitLearners(_ -> false);
+        cluster.group("a", 0).moveTo(List.of("a", "b", "d"));
+        writeTwiceASecond(cluster, 5);
+        cluster.machine("d").pause();
+        writeTwiceASecond(cluster, 20);
+        cluster.ledger("d", 0).setMillisPerValue(1_500);
+        cluster.machine("d").resume();
+
+        assertThat(writeTwiceASecond(cluster, 240).getMax()).isLessThan(100);
+        assertThat(writeTwiceASecond(cluster, 120).getMax()).isGreaterThan(400);
     }
 
     @Test

@@ -11,8 +11,11 @@ public final class ProposalWindow {
     /** A group's log takes no more at a time. */
     private static final int BYTES_MAX = 8 << 20;
 
-    /** For the first seconds, when neither the rate nor the round trip is known. */
-    private static final int FIRST_BYTES = 4 << 20;
+    /** Enough for one thread's rate among nodes that are near. It is also the first window. */
+    private static final int USUAL_BYTES = 4 << 20;
+
+    /** On busy nodes most commits take far longer than the quickest. A window for that one would shrink with its own rate. */
+    private static final long BUSY_COMMIT_MILLIS = 600;
 
     private static final long QUEUE_MILLIS = 100;
 
@@ -21,9 +24,12 @@ public final class ProposalWindow {
 
     /** Twice the round trip, so that a tenant that the window holds back shows a higher rate, and gets a larger one. */
     public long bytes(long now) {
-        return latency.isKnown()
-                ? Math.clamp(run.bytesIn(2 * latency.plus(0) + QUEUE_MILLIS, now), BYTES_MIN, BYTES_MAX)
-                : FIRST_BYTES;
+        if (!latency.isKnown()) {
+            return USUAL_BYTES;
+        }
+        long forBusyNodes = Math.min(USUAL_BYTES, run.bytesIn(BUSY_COMMIT_MILLIS, now));
+        long forDistance = run.bytesIn(2 * latency.plus(0) + QUEUE_MILLIS, now);
+        return Math.clamp(Math.max(forBusyNodes, forDistance), BYTES_MIN, BYTES_MAX);
     }
 
     /** For each batch. {@code isHeldBack} says whether more of the tenant's writes wait for the window. */

@@ -15,7 +15,7 @@ class PlantedFlowBugsTest {
     @ParameterizedTest
     @MethodSource("io.idgraph.testkit.PlantedBugs#ofThisModule")
     void itsTestCatches(Path bug, @TempDir Path classes) throws Exception {
-        assertThat(PlantedBugs.failureOf(bug, classes, FlowControlTest.class))
+        assertThat(PlantedBugs.failureOf(bug, classes, FlowControlTest.class, ProposalWindowTest.class))
                 .isInstanceOfAny(AssertionError.class, IllegalStateException.class);
     }
 }

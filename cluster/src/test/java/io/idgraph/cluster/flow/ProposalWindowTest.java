@@ -27,7 +27,7 @@ class ProposalWindowTest {
         run(5, roundTripMillis, millisPerBatch);
 
         assertThat(ranBytes / BATCH_BYTES).isGreaterThan(4_750L / millisPerBatch);
-        assertThat(longestMillis).isLessThan(2L * roundTripMillis + 150 + 6L * millisPerBatch);
+        assertThat(longestMillis).isLessThan(700 + 2L * millisPerBatch);
     }
 
     @ParameterizedTest
@@ -38,6 +38,16 @@ class ProposalWindowTest {
         run(5, roundTripMillis, millisPerBatch);
 
         assertThat(ranBytes / BATCH_BYTES).isGreaterThan(4_750L / millisPerBatch);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, 5", "350, 12"})
+    void andAtOnceWhenOnlyTheNodesHaveBecomeBusy(int roundTripMillis, int millisPerBatch) {
+        run(10, 5, millisPerBatch);
+        run(1, roundTripMillis, millisPerBatch);
+        run(3, roundTripMillis, millisPerBatch);
+
+        assertThat(ranBytes / BATCH_BYTES).isGreaterThan(2_700L / millisPerBatch);
     }
 
     private void run(int seconds, int roundTripMillis, int millisPerBatch) {
