@@ -41,10 +41,9 @@ public final class AotCache {
         return Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
     }
 
-    /** Makes a cache with which the launcher starts commands, from a run of this one. The launcher knows it by its name. */
-    public static Path createFor(String name, List<String> command, Path logs) throws IOException {
-        Path log = logs.resolve(name + ".log");
-        Path cache = fileEndingIn("-" + name + ".aot").orElseThrow(AotCache::lacksLauncher);
+    /** Makes the cache with which the launcher starts short commands, from a run of this one. */
+    public static Path createForCommands(List<String> command, Path log) throws IOException {
+        Path cache = fileEndingIn("-commands.aot").orElseThrow(AotCache::lacksLauncher);
         Path draft = cache.resolveSibling(cache.getFileName() + ".new");
         List<String> java = List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

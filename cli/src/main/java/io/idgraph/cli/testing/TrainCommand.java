@@ -9,13 +9,9 @@ import io.idgraph.testkit.field.Practice;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.traffic.Population;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
@@ -33,8 +29,6 @@ import picocli.CommandLine.Option;
 public final class TrainCommand implements Callable<Integer> {
     private static final Population POPULATION = new Population(1, "t", 600, 40_000);
     private static final int EVENTS_PER_SECOND = 60_000;
-
-    private static final int IMPORTED_ROWS = 50_000;
 
     private static final int UNRECORDED = LocalCluster.FOUNDERS - 1;
 
@@ -68,7 +62,6 @@ public final class TrainCommand implements Callable<Integer> {
                 }
             }
             terminal.say("Wrote " + cacheForCommands(cluster));
-            terminal.say("Wrote " + cacheForImport(cluster));
             for (int node = 0; node < collectors.size(); node++) {
                 ProcessHandle recorded = cluster.process(node).orElseThrow();
                 terminal.say("Wrote " + AotCache.create(recorded, recording.apply(node), collectors.get(node)));
@@ -81,23 +74,9 @@ public final class TrainCommand implements Callable<Integer> {
         Tenant tenant = cluster.client().tenant("commands");
         tenant.put(Map.of());
         tenant.send(List.of(Event.link(1, "login:ada", "cookie:c1")));
-        List<String> lookup = List.of("resolve", "--dir=" + cluster.directory(), "--tenant=commands", "login:ada");
-        return AotCache.createFor("commands", lookup, cluster.directory());
-    }
-
-    private static Path cacheForImport(ScratchCluster cluster) throws IOException {
-        cluster.client().tenant("import").put(Map.of());
-        List<String> lines = new ArrayList<>(List.of("user_id,email,anonymous_id,ts"));
-        for (int i = 0; i < IMPORTED_ROWS; i++) {
-            lines.add(String.format(
-                    Locale.ROOT,
-                    "u%1$d,u%1$d@example.com,c%2$d,%3$s",
-                    i / 2,
-                    i,
-                    Instant.ofEpochSecond(1_700_000_000L + i)));
-        }
-        Path file = Files.write(cluster.directory().resolve("rows.csv"), lines);
-        List<String> load = List.of("import", "--dir=" + cluster.directory(), "--tenant=import", file.toString());
-        return AotCache.createFor("import", load, cluster.directory());
+        // With two identifiers it also loads the data binding that other commands need.
+        List<String> lookup =
+                List.of("resolve", "--dir=" + cluster.directory(), "--tenant=commands", "login:ada", "cookie:c1");
+        return AotCache.createForCommands(lookup, cluster.directory().resolve("commands.log"));
     }
 }
