@@ -45,6 +45,9 @@ looked up members, each waiting for its answers. Times are in ms, as median and 
 The 204 calls to the whole tenant shared 4 counts, and the 532 to the spread one 10. No call failed. A tenant that has not changed
 answers in 2 ms. A count takes about 1,100 steps, so most of its time is rest. The sums equalled the tenant's totals each time.
 
+On four nodes, one of which was killed, a whole and a spread tenant took only new pairs, so that a position fixed the counts. All 973
+answers were exact, and no call failed. Beside nodes of 0.5.1 the call answers 409 and names the finalize, while those nodes answer 404.
+
 ## A wrong guess
 
 I took the home's slice of giants for one like any other. Its table of pairs has the erasures' records, and 21 of the simulator's
