@@ -10,6 +10,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.platform.GroupCommit;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.NetworkConditions;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ class DeparturesTest {
         setGatewayBehind(0);
 
         for (long end = cluster.world.millis() + MILLIS_COUNTED; cluster.world.millis() < end; ) {
-            cluster.world.await(CompletableFuture.allOf(send(), send()), 1_000);
+            cluster.world.await(Futures.all(List.of(send(), send())), 1_000);
         }
 
         assertThat(requests / 2).isGreaterThan(3 * MILLIS_COUNTED / TICK_MILLIS);

@@ -32,7 +32,7 @@ public final class Departures {
         this.beat = beat;
     }
 
-    /** @param send is given what is left of the patience */
+    /** Holds the write, and later gives {@code send} what is left of the patience. */
     public void add(ShardWrite write, long patienceMillis, LongConsumer send) {
         Route route = routes.computeIfAbsent(write.shard(), _ -> new Route());
         route.senders.callBegan(loop.millis());
