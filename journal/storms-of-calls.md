@@ -60,7 +60,8 @@ show no gain.** The new ones had only the first version.
 
 **One loop of feedback is left.** Offered 200,000 a second there, the finished version acknowledged 2,500 and 7a7fba3a 500. The new one logged twelve times what it acknowledged, and most attempts ended in the driver's own
 timeout. By its code, the driver counts its patience from when a request begins to wait for a connection, but sends the whole `timeout`. So it hangs up just after sending. A gateway sees that, but does not tell
-the leader, whose queue has the write by then. A call that cancels a write would close this.
+the leader, whose queue has the write by then. A call that cancels a write would close this. As a check we let a copy of the driver count from the sending. In one run, 1,505,000 of 1,538,000 logged events were then
+acknowledged. The real driver is unchanged.
 
 ## Lookups in a flood of writes
 
