@@ -46,7 +46,20 @@ A trace of one loop showed where its 590 wake-ups a second came from. A collecto
 
 In `BusyTickTest` a tick now costs a node two syncs, and a group six messages. No format changes, so all of it runs at level 2.
 
-MEASURED
+**On three nodes no gain in CPU is shown.** They had two cores each, which the driver shared, and took 200,000 events a second in seconds 32 to 47. The runs are in order, of 1207b359 without and with these changes.
+
+| | Loops, µs an event | Disk threads | Wake-ups a second: a node's loops, and its disk threads | Ack p99, ms | Lookup p99, ms |
+|---|---|---|---|---|---|
+| Without | 5.36 | 0.65 | 1,007; 609 | 189 | 6.5 |
+| With | 5.64 | 0.66 | 907; 523 | 188 | 9.0 |
+| With | 5.70 | 0.68 | 904; 529 | 193 | 7.9 |
+| Without | 5.71 | 0.72 | 1,133; 613 | 897 | 9.2 |
+
+A loop has a third as many calls there as in the duel. On six nodes at 800,000 a second, without the compiler, one run each cost 9.45 µs before, 9.3 without the gateway's holding and 8.4 with it.
+The second was still working off a backlog, and the first was on another machine and an earlier commit. **So the gain of about 1 µs rests on single runs,** and the changes were not timed apart.
+
+In four more pairs, nodes shared their cores with each other, and most took themselves for starved. Three of the four runs with the changes were still catching up, with an ack p99 of 2.3 to 2.9 s.
+Without them it was 0.3 to 0.8 s. We did not find out whether the bursts at the tick make a cold node on shared cores look starved sooner.
 
 The prices:
 
@@ -85,7 +98,7 @@ One run each, on six nodes of two cores, without the compiler's share.
 | With the tick's shared syncs at 400,000, beside each other: two loops, 6 shards | 10.33 | 254 | 7.5 |
 | One loop | 10.45 | 371 | 5.4 |
 
-`--loops 1` saves 8%, all of it in messages and syncs, which is about what the changes above save with two. It would cap a backfill at one core, so the default stays.
+`--loops 1` saves 8%, all of it in messages and syncs, which is about what the changes above seem to save with two. It would cap a backfill at one core, so the default stays.
 Half as many shards look as good as one loop. That has no valid control, and needs a planner that balances loops with one or two replicas.
 
 Six runs at 400,000 were spoilt. Two clusters ran side by side, and four cores could not carry the six drivers of each.
@@ -95,7 +108,7 @@ Six runs at 400,000 were spoilt. Two clusters ran side by side, and four cores c
 Before the changes six nodes saved all of it for 20 seconds, but missed both waits. With them, one run saved 801,000 a second with an ack p99 of 226 ms and a lookup p99 of 9.5, and every answer was right.
 That is one run of 20 seconds, with almost no checkpoint in it. **Ten minutes were not run.**
 
-THREE
+The lookups' p99 is nearest its limit, probably because both loops run a tick's entries at once, and leave the lookup thread no core. The loops took 0.7 of a node's two cores, and all threads 1.2.
 
 ## What stands in the way
 
