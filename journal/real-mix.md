@@ -88,3 +88,16 @@ These are ns an event, from three alternating runs of the parser alone.
 
 Jackson needs a third of that time for the tokens alone. A seventh of ours is a first pass over the body, which finds the key before any event is read. In field traffic the parser's 1.0 µs
 has no part over 0.2. A number that is impossible in its tenant's region still costs up to 20 µs, in the library.
+
+Full batches were then timed beside Valkey, two of each at once on 32 EPYC cores, with six cores for three servers. The file has 24 tenants, a backfill of 600,000 events,
+and then a million steady ones. idgraph replayed it five times, into new tenants, and its answers were not checked. Its tenants had no phone region, so it left half of the phones out, and Valkey normalises nothing.
+
+| µs an event, with the compiler | First pass | Fourth | Fifth | Valkey | Fifth pass against Valkey |
+|---|---|---|---|---|---|
+| Backfill | 65.4, 68.1 | 16.5, 19.4 | 19.8, 20.4 | 44.9, 45.5 | 2.2 times |
+| Steady | 32.4, 32.3 | 15.9, 14.2 | 12.9, 15.0 | 12.7, 12.0 | **0.89 times** |
+
+So a warm backfill reaches the aim in these two runs, and a cold one has 0.7 times. Steady traffic still misses it. No earlier build ran beside these, so they show no change's gain.
+
+In field traffic at 120,000 a second, two clusters of the real mix cost 18.7 and 19.1 µs, beside two of the plain one at 19.7 and 19.4. Without the compiler that is 15.3 and 16.0, against 16.7.
+Every answer was right. The rate is low, so fixed costs weigh much.

@@ -31,6 +31,9 @@ A calm second's slowest write took about 150 ms.
 | Slowest write through the other nodes while it practises, ms | | 262, 276 |
 | Slowest write sent to the node itself, in its first seconds, ms | 1,931, 1,874 | 1,565, 1,493 |
 
+A repeat on 32 EPYC cores is void. The host withheld 530 CPU-seconds, both clusters without a warm-up fell over 10 seconds behind, and both with one passed the script's time limit.
+Another local series was spoilt by our own second cluster on the driver's cores. Its one undisturbed restart, with the warm-up, had 510 ms.
+
 **The aim of 250 ms is still missed.** The compiler works for another 6 or 7 seconds after the takeover, against 8 or 9 without a warm-up. We take that for
 branches that made-up traffic does not reach. What the warm-up saves is probably the loading of classes and the interpreting.
 
