@@ -26,7 +26,12 @@ runs of each build,** and none in the third. No checked answer was wrong.
 The changes were not timed one by one. The tenants' trials came right after the slow node's, whose mark then lasted 20 seconds.
 
 **The neighbours of a cooperating flood fared worse,** and the flooding tenant saved less: 18, 94 and 39 thousand events a second, against 115, 122 and 288. The suspect is that build's
-[window](#a-tenants-window), which has since been changed. Replicas that the planner moved off the slow node are another. Neither was confirmed on real nodes.
+[window](#a-tenants-window), which has since been changed. Replicas that the planner moved off the slow node are another. Three nodes of two cores then took a cooperating flood on a tenant's own
+path, one run each. The tenant saved 239,000 a second before all this, 167,000 with the first window and 220,000 with the second, and its neighbours' ack p99 was 0.9, 1.4 and 0.8 s.
+The flood of shared requests has no valid run with the second window, since other processes took the nodes' cores.
+
+General floods did not improve. Offered 900,000 and 1.8 million events a second, those three nodes saved 263,000 and 318,000, or 59 and 71% of the 450,000 that we took for their peak.
+Lookups had 1.6 of the 6 cores, and the compiler 0.7 to 1.3. That is one run, with the first window.
 
 ## A leader that lacks CPU
 
@@ -80,7 +85,7 @@ is now also at least 600 ms of the tenant's rate, up to the old 4 MiB. So only a
 - **A short line in a flood** (`experiments/short-flooded-line`) makes the door calm in 2 seconds, as the write window was. But new cookies rose from 14 to 21% in one run of each, and
   `OverloadTest` saved too little of a flood's retries. `FlowControlTest` allows 5 seconds, where it allowed 8.
 - **Calm within 5 seconds of a plain flood** is mostly not the server's to give. At twice the peak the driver holds 10 seconds of the peak, and gives events up only at that age. Saving
-  at the peak while the rest expire takes 5 seconds at best. We saw 7.
+  at the peak while the rest expire takes 5 seconds at best. We saw 7 and 8.
 - **The least credit of 6 MiB** lets a very slow cluster queue for 2.5 s, where the window allowed 0.7. At less credit a queue cannot be told from spread tenants' long epochs, and
   the credit would shrink with the rate that it causes. That is reasoning, and was not tried.
 - **`BatchLine` stays.** Each gateway's loop may have 512 KiB open at a late shard, which for 96 machines is more than any bound on the delay.
