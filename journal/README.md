@@ -50,6 +50,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [spread-cost](spread-cost.md): where a spread write's CPU time goes.
 - [spread-in-real-nodes](spread-in-real-nodes.md): a profile of each stage, and when drafts begin.
 - [overlapping-deliveries](overlapping-deliveries.md): several epochs on their way to the slices at once.
+- [epoch-cost](epoch-cost.md): write sets that ride with the tick, and drafts that ask another replica.
 
 ## The cost of writes
 
@@ -69,6 +70,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [exact-repeats](exact-repeats.md): why repeats keep exact marks, and a cache of where they lie.
 - [plain-links](plain-links.md): new links without unpacking their profiles.
 - [real-mix](real-mix.md): the cost of a shop's real traffic.
+- [loop-cost](loop-cost.md): a profile of the loops, and fewer syncs for each tick.
 
 ## Lookups
 
@@ -111,6 +113,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [trained-start](trained-start.md): compiling from a training run.
 - [changing-secrets](changing-secrets.md): new secrets and certificates without a restart.
 - [collector](collector.md): choosing the garbage collector.
+- [warm-rejoin](warm-rejoin.md): a node that rejoins a busy cluster warms up first.
 
 ## Backups and recovery
 
@@ -133,6 +136,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [credit](credit.md): flow control from shard to source.
 - [senders-under-overload](senders-under-overload.md): floods through the real clients.
 - [quotas](quotas.md): one token bucket at each tenant's home.
+- [floods-and-sick-leaders](floods-and-sick-leaders.md): what a flood may cost, and leaders that lack CPU.
+- [storms-of-calls](storms-of-calls.md): overload that feeds itself.
 
 ## Placement and scale
 
@@ -147,6 +152,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [half-broken-links](half-broken-links.md): a link that loses large packets, and a failing name server.
 - [many-tenants](many-tenants.md): 100,000 tenants.
 - [running-totals](running-totals.md): counting memory without walking every tenant.
+- [planner-at-rest](planner-at-rest.md): why the planner never rested.
+- [rehearsal](rehearsal.md): the largest tenant and the mix on 16 machines.
 
 ## The log and the change feed
 
@@ -172,6 +179,10 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [kafka-sink](kafka-sink.md): publishing changes exactly once.
 - [ways-in](ways-in.md): what each way in costs.
 - [console-outcomes-and-alerts](console-outcomes-and-alerts.md): what the console and the alerts may claim.
+- [stamping](stamping.md): profile IDs on a Kafka stream.
+- [fast-tools](fast-tools.md): the commands' own CPU.
+- [stats](stats.md): a tenant's exact counts, by a background scan.
+- [console-plots](console-plots.md): the console's plots and the dashboard.
 
 ## Benchmarks
 

@@ -4,5 +4,5 @@
 - **It showed** with `profiles=true`. Ann is erased, and her phone number or browser passes to Bob. Her old link is then redelivered. Its status was `erased`, and its `profile_id` was Bob's.
 - **Cause:** the node looked the strongest identifier up after the write, whether or not the link had counted.
 - **Fix:** the ID is `null` if the link's status is `erased`, or it left that identifier out as expired. The node decides, since an `enrich` key is not shown that status.
-- **Left:** a link's outcome does not say which identifiers it left out as erased. If another of its identifiers counts, the strongest is still looked up.
-- **Test:** `EnrichmentTest.anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder`.
+- **A second case:** if another of the link's identifiers counted, its status was `applied`, and the outcome did not say what it had left out as erased. From the sixth edition it has a mark for its strongest identifier.
+- **Test:** `EnrichmentTest.anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder`, and `norIfItsOtherIdentifierStillCounts`.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
  * event    a byte: the status, plus STILL_CONNECTED or ALSO_STALE. After HELD: a blob of holds. If LEFT_OUT was
  *          added too: a blob of identifiers. If ERASURE was: a blob with an {@link Erasure}.
+ *          A link has STILL_CONNECTED with LEFT_OUT if it left out its strongest identifier, from the sixth edition.
  *          A status above 3 has HIGH_STATUS in place of its third bit, and HIGHER_STATUS of its fourth
  * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and a byte
  *          whose low three bits are its reason. Only release 0.4.0 set the others
@@ -33,6 +34,7 @@ public final class Outcomes {
     private static final int ALSO_STALE = 8;
     private static final int HIGH_STATUS = 16;
     private static final int LEFT_OUT = 32;
+    private static final int STRONGEST_LEFT_OUT = STILL_CONNECTED | LEFT_OUT;
     private static final int ERASURE = 64;
     private static final int HIGHER_STATUS = 128;
     private static final int END_OF_RUN = 0xFF;
@@ -108,7 +110,12 @@ public final class Outcomes {
 
     /** True only for an unlink, if other links keep the ends of one of its pairs in one profile. */
     public boolean stillConnected(int event) {
-        return (bytes[index().offsets[event]] & STILL_CONNECTED) != 0;
+        return (bytes[index().offsets[event]] & STRONGEST_LEFT_OUT) == STILL_CONNECTED;
+    }
+
+    /** For a link of which the rest counted. Unlike {@link #leftOut}, it covers erasures too. */
+    public boolean isStrongestLeftOut(int event) {
+        return (bytes[index().offsets[event]] & STRONGEST_LEFT_OUT) == STRONGEST_LEFT_OUT;
     }
 
     /** For a link: whether one of its pairs stayed retracted, which a held pair hides from the status. */
@@ -276,6 +283,7 @@ public final class Outcomes {
         private final ByteWriter heldEnds = new ByteWriter(0);
         private final ByteWriter leftOut = new ByteWriter(0);
         private final IntArrayList heldEndNumbers = new IntArrayList();
+        private boolean isStrongestLeftOut;
         private int count;
 
         public void start(long firstPosition) {
@@ -306,12 +314,19 @@ public final class Outcomes {
             leftOut.raw(array, offset, length);
         }
 
+        /** For the event that is added next. */
+        public void noteStrongestLeftOut() {
+            isStrongestLeftOut = true;
+        }
+
         public void add(Status status) {
             add(status, false);
         }
 
         public void add(Status status, boolean alsoStale) {
-            out.u8(codeOf(status) | (alsoStale ? ALSO_STALE : 0) | (leftOut.size() > 0 ? LEFT_OUT : 0));
+            int omissions = isStrongestLeftOut ? STRONGEST_LEFT_OUT : leftOut.size() > 0 ? LEFT_OUT : 0;
+            isStrongestLeftOut = false;
+            out.u8(codeOf(status) | (alsoStale ? ALSO_STALE : 0) | omissions);
             count++;
             if (status == Status.HELD) {
                 // An event has so few identifiers that their count is a varint of one byte.
@@ -321,7 +336,7 @@ public final class Outcomes {
                 heldEnds.resize(0);
                 heldPairs.resize(0);
             }
-            if (leftOut.size() > 0) {
+            if (omissions != 0) {
                 out.nested(leftOut.reader());
                 leftOut.resize(0);
             }

@@ -111,6 +111,7 @@ final class Enrichment {
     private static boolean wasLeftOut(Lead lead, Outcomes outcomes, EventResults.Part part) {
         int place = part.places().applyAsInt(lead.indexInBatch());
         return outcomes.status(place) == Status.ERASED
+                || outcomes.isStrongestLeftOut(place)
                 || (outcomes.hasLeftOut() && outcomes.leftOut(place).contains(lead.identifier()));
     }
 

@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class EnrichmentTest {
@@ -89,6 +91,21 @@ class EnrichmentTest {
 
         assertThat(again.status()).isEqualTo(Result.Status.ERASED);
         assertThat(again.profileId()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void norIfItsOtherIdentifierStillCounts(int partitions) {
+        Tenant tenant = SharedCluster.newTenant("enriched-partly-" + partitions, Map.of("partitions", partitions));
+        String phone = "phone:+14155552671";
+        tenant.send(List.of(Event.link(SEEN, phone, "cookie:c"), Event.erase("e", "cookie:c")));
+        tenant.send(List.of(Event.link(System.currentTimeMillis() + 10_000, "login:bob", phone)));
+
+        List<Result> late = tenant.sendWithProfiles(
+                List.of(Event.link(SEEN, "cookie:tablet", phone), Event.link(SEEN, "device:other", "cookie:c")));
+
+        assertThat(late).extracting(Result::status).containsOnly(Result.Status.APPLIED);
+        assertThat(late).extracting(Result::profileId).containsExactly(null, idOf(tenant, "device:other"));
     }
 
     @Test
