@@ -55,3 +55,6 @@ What remains of the changes of leader is about three for each burst, which is th
 
 We first kept the numbers only in the control leader's memory, thinking that it seldom changes. In [the rehearsal](rehearsal.md) it changed twice in ten minutes, since a starved leader
 now hands over by itself. Fifteen seconds after the second change, six replicas were on their way to the worst machine. From level 3 each loop therefore keeps its own number, and reports it.
+
+We also judged a target only against the giver. In the rehearsal two machines that were often starved twice sent three replicas each to the one that had just been emptied, for evenness.
+A replica that could stay now goes only to a machine whose number is under twice the cell's median, plus 30 s.

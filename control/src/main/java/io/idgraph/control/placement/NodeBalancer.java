@@ -10,6 +10,9 @@ final class NodeBalancer {
     /** Under load. */
     private static final double BYTES_COPIED_PER_SECOND = 10 << 20;
 
+    /** A machine that has been starved for this long, beyond twice its cell's usual, gets no replica that could stay put. */
+    private static final double STARVED_SECONDS_WHEN_UNFIT = 30;
+
     private final Layout layout;
 
     NodeBalancer(Layout layout) {
@@ -57,9 +60,10 @@ final class NodeBalancer {
     private @Nullable Move bestMove(PlannedShard shard, Host from, Reason reason, double gainMin) {
         double offer = from.replicas.offerFor(shard.weight);
         Fill fill = shard.weight.takesMemory() ? fillToRelieve(from) : Fill.AMPLE;
+        double usualSeconds = from.cell.usualStarvedSeconds();
         List<Host> targets = new ReplicaTargets(layout, shard)
                 .within(fill).stream()
-                        .filter(to -> keepsZones(shard, from, to) && isWorthIt(shard, from, to, reason))
+                        .filter(to -> keepsZones(shard, from, to) && isWorthIt(shard, from, to, reason, usualSeconds))
                         .toList();
         Move best = null;
         for (Host to : Host.preferred(targets)) {
@@ -71,19 +75,23 @@ final class NodeBalancer {
         return best;
     }
 
-    private static boolean isWorthIt(PlannedShard shard, Host from, Host to, Reason reason) {
+    private static boolean isWorthIt(PlannedShard shard, Host from, Host to, Reason reason, double usualSeconds) {
         // A node that is not hot gives up only what it would if no shard had any work.
         var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
         double secondsThereAndBack = 2 * shard.weight.bytes() / BYTES_COPIED_PER_SECOND;
+        // Being no worse than the giver is not enough, or two bad machines would pass their data back and forth.
+        boolean isFit =
+                to.effort.isAsSteadyAs(from.effort) && !to.effort.isWorseThan(usualSeconds, STARVED_SECONDS_WHEN_UNFIT);
         return switch (reason) {
             case CPU ->
                 to.keptFor == null
                         && to.effort.mayRelieve(from.effort, secondsThereAndBack)
-                        && from.effort.isWorseThan(from.cell.usualStarvedSeconds(), secondsThereAndBack);
-            case ROOM -> from.isAbove(Fill.TIGHT) || to.effort.isAsSteadyAs(from.effort);
-            case BUSY_HOME -> to.welcomesWorkOf(from) && to.effort.hasTimeToSpare();
+                        && from.effort.isWorseThan(usualSeconds, secondsThereAndBack);
+            case ROOM -> from.isAbove(Fill.TIGHT) || isFit;
+            case BUSY_HOME -> isFit && to.keptFor == null && to.effort.hasTimeToSpare();
             case EVENNESS ->
-                to.welcomesWorkOf(from)
+                isFit
+                        && to.keptFor == null
                         && ((from.effort.mayShedWork() && to.effort.hasTimeToSpare())
                                 || to.replicas.costOf(idle) < from.replicas.offerFor(idle));
         };

@@ -71,6 +71,17 @@ class RestTest {
     }
 
     @Test
+    void norIsItGivenTheDataOfAnotherThatHasBeenStarvedAsOften() {
+        run(600, "n9"::equals);
+
+        for (int burst = 0; burst < 20; burst++) {
+            run(20, "n6"::equals);
+            run(15, _ -> false);
+            assertThat(replicasOn("n9")).isZero();
+        }
+    }
+
+    @Test
     void aLostReplicaIsRebuiltOnAnotherMachineThanTheOneThatWasEmptied() {
         run(600, "n9"::equals);
         run(300, _ -> false);
