@@ -11,7 +11,7 @@ interface LookupOptions {
 
 /** A call for many tenants is recorded as one question for each, with that tenant's part of the answer. */
 export type Question = { scope?: Scope; timeout?: number } & (
-  | { kind: "events"; events: Event[]; isMixed?: boolean }
+  | { kind: "events"; events: Event[]; isMixed?: boolean; isLarge?: boolean }
   | { kind: "policy"; change: PolicyChange }
   | { kind: "tenant" }
   | ({ kind: "resolve"; identifier: string } & LookupOptions)

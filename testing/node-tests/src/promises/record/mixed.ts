@@ -35,9 +35,10 @@ export async function writeMixed(access: Access, node: number, senders: Sender[]
   });
   const retries = (results: Result[]) => results.filter(({ status }) => status === "retry").length;
   const miscount = answer ? answer.retry - retries(answer.results) : 0;
+  const isLarge = Buffer.byteLength(body) > 64 * 1024;
   for (const { sender, events, results } of parts) {
     const share = answer && { results, retry: retries(results) + miscount };
-    sender.delivered(node, { kind: "events", events, isMixed: true, scope, timeout }, reply, share);
+    sender.delivered(node, { kind: "events", events, isMixed: true, isLarge, scope, timeout }, reply, share);
   }
   return parts.filter(({ results }) => results.at(-1)?.position !== undefined).length;
 }

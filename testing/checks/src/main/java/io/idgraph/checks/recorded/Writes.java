@@ -63,7 +63,9 @@ final class Writes {
             JsonNode result = results.get(i);
             String status = result.path("status").asText();
             boolean hasPosition = result.has("position");
-            if (!isValid(event)) {
+            if (!isValid(event) && retries > 0 && isHandedBackUnread(call, result)) {
+                retries++;
+            } else if (!isValid(event)) {
                 recording.count("invalid events");
                 require(status.equals("refused") && !hasPosition, call, event);
             } else if (!hasPosition) {
@@ -82,6 +84,14 @@ final class Writes {
             recording.require(
                     Promise.EXPLICIT, call.answer().path("retry").asInt(-1) == retries, () -> call + " miscounts");
         }
+    }
+
+    /** The manual allows that for the rest of an overloaded tenant's events, in a body over 64 KiB. */
+    private static boolean isHandedBackUnread(Exchange call, JsonNode result) {
+        return call.question().path("isLarge").asBoolean()
+                && result.path("status").asText().equals("retry")
+                && result.path("reason").asText().equals("overloaded")
+                && !result.has("position");
     }
 
     private void addUnsaved(Exchange call, JsonNode event, JsonNode result) {

@@ -69,6 +69,20 @@ class RecordCheckTest {
         assertThat(judge(RECORD.replace(sound, forged)).findings()).anyMatch(finding -> finding.startsWith(promise));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, overloaded, true", "false, overloaded, false", "true, unavailable, false"})
+    void anInvalidEventMayBeHandedBackOnlyFromALargeFlood(boolean isLarge, String reason, boolean isSound)
+            throws IOException {
+        String retry = "{'status':'retry','reason':'" + reason + "'}";
+        String flood =
+                "48 | 'kind':'events','isMixed':true,'isLarge':%s,'events':[{LINK},{'id':'x','ts':1,'identifiers':[]}]"
+                                .formatted(isLarge)
+                        + " | 200 | {'results':[%s,%s],'retry':2}\n".formatted(retry, retry);
+
+        assertThat(judge(RECORD.replace("50 | ", flood + "50 | ")).findings().isEmpty())
+                .isEqualTo(isSound);
+    }
+
     @Test
     void aLostPositionAndIdThatAreUsedAgainAreFound() throws IOException {
         String again = RECORD.substring(RECORD.indexOf("{'tenant':'t'"));
