@@ -8,7 +8,9 @@
   An address and its hash count once. The name matters because a small export's catch-all may be within every limit.
 - **The names.** `CatchAllNames` has English words and sentinels such as `-2`. Since no list is complete, it also takes any name without a digit that has a character which
   none of the table's numbered IDs has, given at least 100 of those and at most 10 such words.
+- **Numbered catch-alls.** [A second reading](../review-0.6.0-stamping-and-stats.md) found `unmatched_2026` and `UNKNOWN-1` still linked, since any digit made a name an ID. A name that begins with such a word
+  and a separator is now refused too, if the table has at most 10 of them. With more, each is taken for one orphan's ID. `anon-17` and `guest_4f2` stay IDs.
 - **Rejected:** any name without a digit would refuse one in 2,500 hexadecimal IDs of eight characters, and all user names. Adding the words to the cluster's fillers would change what links keep, which needs an edition.
   Refusing every group with two emails would lose those of honest people, which the report lists as `split`.
 - **Left:** a catch-all with an ordinary ID and within all limits looks like a person, and is believed.
-- **Tests:** `GroupedRowsTest.aGroupBeyondALimitIsNotLinked`, `aCatchAllIsNotLinkedHoweverSmall`, `anyWordAmongNumberedGroupsIsACatchAll`, and `MoveInTest.groupsThatCannotBeOnePersonAreLeftOut`.
+- **Tests:** `GroupedRowsTest.aGroupBeyondALimitIsNotLinked`, `aCatchAllIsNotLinkedHoweverSmall`, `anyWordAmongNumberedGroupsIsACatchAll`, `aFewNumberedCatchAllsAreNotLinkedButManySuchNamesAreIds`, and `MoveInTest.groupsThatCannotBeOnePersonAreLeftOut`.

@@ -4,5 +4,8 @@
 - **It showed** with `profiles=true`. Ann is erased, and her phone number or browser passes to Bob. Her old link is then redelivered. Its status was `erased`, and its `profile_id` was Bob's.
 - **Cause:** the node looked the strongest identifier up after the write, whether or not the link had counted.
 - **Fix:** the ID is `null` if the link's status is `erased`, or it left that identifier out as expired. The node decides, since an `enrich` key is not shown that status.
-- **A second case:** if another of the link's identifiers counted, its status was `applied`, and the outcome did not say what it had left out as erased. From the sixth edition it has a mark for its strongest identifier.
-- **Test:** `EnrichmentTest.anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder`, and `norIfItsOtherIdentifierStillCounts`.
+- **A second case:** if another of the link's identifiers counted, its status was `applied`, and the outcome did not say what it had left out as erased. From the sixth edition it has a bit for each such identifier.
+- **Wrong guess:** that was first one mark, for the strongest. But the log sorts a link's identifiers, so the rules cannot know which of two cookies was named first.
+  [A second reading](../review-0.6.0-stamping-and-stats.md) got Bob's ID for one order, and a false `null` for the other. Now the gateway, which knows the order, picks the bit.
+- **Left:** the ID is read after the whole request. If the link, the erasure and Bob's link are in one request, Ann's link gets Bob's ID. It is a [known issue](../../docs/known-issues.md).
+- **Test:** `EnrichmentTest.anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder`, `norIfItsOtherIdentifierStillCounts` and `amongEqualsOnlyTheFirstNamedDecidesThat`.

@@ -21,7 +21,7 @@ final class CatchAllNames {
             + "|identifier|id|group|cluster|bucket|record|traffic|cookie|device)s?";
 
     private static final String LACK =
-            "(?:un|no|non|not)(?:match|resolv|resolution|link|assign|identif|mapp|merg|stitch"
+            "(?:un|no|non|not)[-_ ]?(?:match|resolv|resolution|link|assign|identif|mapp|merg|stitch"
                     + "|cluster|group|attribut|classif|recogni|allocat|known|profil|defin|specif)\\p{L}*|no" + HOLDER;
 
     private static final String REST =
@@ -31,6 +31,11 @@ final class CatchAllNames {
 
     private static final Pattern WORD =
             Pattern.compile("(?:" + HOLDER + ")?(?:" + LACK + "|" + REST + ")(?:" + HOLDER + ")?");
+
+    /** A catch-all for each year or region, such as {@code unmatched-eu-1}. If there are many, each is one orphan's ID. */
+    private static final Pattern NUMBERED_WORD =
+            Pattern.compile("(?:" + LACK + "|orphan(?:s|ed)?)[-_.: ].*", Pattern.CASE_INSENSITIVE);
+
     private static final Pattern NO_LETTER = Pattern.compile("\\P{L}");
 
     /** A shorter row of nines is an ID that a counter reaches. */
@@ -38,6 +43,7 @@ final class CatchAllNames {
 
     private final Set<String> numbered = new HashSet<>();
     private final Set<String> words = new HashSet<>();
+    private final Set<String> numberedWords = new HashSet<>();
     private final BitSet usualCharacters = new BitSet();
 
     /** The order of the names changes nothing. */
@@ -47,6 +53,9 @@ final class CatchAllNames {
                 words.add(name);
             }
             return;
+        }
+        if (numberedWords.size() <= WORDS_MAX && isNumberedWord(name)) {
+            numberedWords.add(name);
         }
         if (numbered.size() < NUMBERED_MIN) {
             numbered.add(name);
@@ -59,8 +68,9 @@ final class CatchAllNames {
     /** Once all names have been noted. */
     boolean include(String name) {
         if (hasDigit(name)) {
-            return (name.charAt(0) == '-' || name.charAt(0) == '9')
+            boolean isSentinel = (name.charAt(0) == '-' || name.charAt(0) == '9')
                     && NUMBER.matcher(name).matches();
+            return isSentinel || (numberedWords.size() <= WORDS_MAX && numberedWords.contains(name));
         }
         boolean standsOut = numbered.size() == NUMBERED_MIN
                 && words.size() <= WORDS_MAX
@@ -68,6 +78,12 @@ final class CatchAllNames {
         return standsOut
                 || WORD.matcher(NO_LETTER.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(""))
                         .matches();
+    }
+
+    /** The first letter spares nearly every row the pattern. */
+    private static boolean isNumberedWord(String name) {
+        return "unoUNO".indexOf(name.charAt(0)) >= 0
+                && NUMBERED_WORD.matcher(name).matches();
     }
 
     private static boolean hasDigit(String name) {

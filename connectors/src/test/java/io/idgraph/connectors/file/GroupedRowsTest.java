@@ -101,6 +101,17 @@ class GroupedRowsTest {
                 .containsExactly("email:a@x.org cookie:c");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"unmatched_202%d", "UNKNOWN-%d", "unmatched-eu-%d", "no_match.%d", "orphans %d"})
+    void aFewNumberedCatchAllsAreNotLinkedButManySuchNamesAreIds(String name) throws IOException {
+        List<String> rows = new ArrayList<>();
+        IntStream.range(0, 10).forEach(i -> rows.add(name.formatted(i) + ",cookie,c" + i));
+        assertThat(read(rows)).hasSize(10).allMatch(row -> row.endsWith("several_people"));
+
+        rows.add(name.formatted(10) + ",cookie,c10");
+        assertThat(read(rows)).hasSize(11).allMatch(row -> row.startsWith("cookie:"));
+    }
+
     @Test
     void anyWordAmongNumberedGroupsIsACatchAll() throws IOException {
         List<String> rows = new ArrayList<>(List.of("sin_dueño,email,a@x.org", "sin_dueño,cookie,c"));

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
  * event    a byte: the status, plus STILL_CONNECTED or ALSO_STALE. After HELD: a blob of holds. If LEFT_OUT was
  *          added too: a blob of identifiers. If ERASURE was: a blob with an {@link Erasure}.
- *          A link has STILL_CONNECTED with LEFT_OUT if it left out its strongest identifier, from the sixth edition.
+ *          From the sixth edition, a link with both STILL_CONNECTED and LEFT_OUT begins that blob with a varint,
+ *          which has a bit for the place of each identifier that it left out as erased.
  *          A status above 3 has HIGH_STATUS in place of its third bit, and HIGHER_STATUS of its fourth
  * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and a byte
  *          whose low three bits are its reason. Only release 0.4.0 set the others
@@ -34,7 +35,7 @@ public final class Outcomes {
     private static final int ALSO_STALE = 8;
     private static final int HIGH_STATUS = 16;
     private static final int LEFT_OUT = 32;
-    private static final int STRONGEST_LEFT_OUT = STILL_CONNECTED | LEFT_OUT;
+    private static final int SOME_ERASED = STILL_CONNECTED | LEFT_OUT;
     private static final int ERASURE = 64;
     private static final int HIGHER_STATUS = 128;
     private static final int END_OF_RUN = 0xFF;
@@ -110,12 +111,15 @@ public final class Outcomes {
 
     /** True only for an unlink, if other links keep the ends of one of its pairs in one profile. */
     public boolean stillConnected(int event) {
-        return (bytes[index().offsets[event]] & STRONGEST_LEFT_OUT) == STILL_CONNECTED;
+        return (bytes[index().offsets[event]] & SOME_ERASED) == STILL_CONNECTED;
     }
 
-    /** For a link of which the rest counted. Unlike {@link #leftOut}, it covers erasures too. */
-    public boolean isStrongestLeftOut(int event) {
-        return (bytes[index().offsets[event]] & STRONGEST_LEFT_OUT) == STRONGEST_LEFT_OUT;
+    /** For a link of which the rest counted: a bit for the place of each identifier that it left out as erased. */
+    public int erasedPlaces(int event) {
+        int start = index().offsets[event];
+        return (bytes[start] & SOME_ERASED) == SOME_ERASED
+                ? (int) omissionsAt(start).varint()
+                : 0;
     }
 
     /** For a link: whether one of its pairs stayed retracted, which a held pair hides from the status. */
@@ -160,13 +164,21 @@ public final class Outcomes {
         if ((bytes[start] & LEFT_OUT) == 0) {
             return List.of();
         }
-        ByteReader in = new ByteReader(bytes, start + 1, bytes.length - start - 1);
-        skipDetails(bytes[start] & ~LEFT_OUT, in);
+        ByteReader packed = omissionsAt(start);
+        if ((bytes[start] & SOME_ERASED) == SOME_ERASED) {
+            packed.varint();
+        }
         List<Identifier> identifiers = new ArrayList<>();
-        for (ByteReader packed = in.nested(); packed.hasMore(); ) {
+        while (packed.hasMore()) {
             identifiers.add(Identifier.read(packed));
         }
         return identifiers;
+    }
+
+    private ByteReader omissionsAt(int start) {
+        ByteReader in = new ByteReader(bytes, start + 1, bytes.length - start - 1);
+        skipDetails(bytes[start] & ~LEFT_OUT, in);
+        return in.nested();
     }
 
     private static Status statusOf(int code) {
@@ -283,7 +295,7 @@ public final class Outcomes {
         private final ByteWriter heldEnds = new ByteWriter(0);
         private final ByteWriter leftOut = new ByteWriter(0);
         private final IntArrayList heldEndNumbers = new IntArrayList();
-        private boolean isStrongestLeftOut;
+        private int erasedPlaces;
         private int count;
 
         public void start(long firstPosition) {
@@ -315,8 +327,8 @@ public final class Outcomes {
         }
 
         /** For the event that is added next. */
-        public void noteStrongestLeftOut() {
-            isStrongestLeftOut = true;
+        public void noteErased(int places) {
+            erasedPlaces = places;
         }
 
         public void add(Status status) {
@@ -324,8 +336,7 @@ public final class Outcomes {
         }
 
         public void add(Status status, boolean alsoStale) {
-            int omissions = isStrongestLeftOut ? STRONGEST_LEFT_OUT : leftOut.size() > 0 ? LEFT_OUT : 0;
-            isStrongestLeftOut = false;
+            int omissions = erasedPlaces != 0 ? SOME_ERASED : leftOut.size() > 0 ? LEFT_OUT : 0;
             out.u8(codeOf(status) | (alsoStale ? ALSO_STALE : 0) | omissions);
             count++;
             if (status == Status.HELD) {
@@ -336,10 +347,13 @@ public final class Outcomes {
                 heldEnds.resize(0);
                 heldPairs.resize(0);
             }
-            if (omissions != 0) {
+            if (omissions == SOME_ERASED) {
+                out.blob(new ByteWriter().varint(erasedPlaces).followedBy(leftOut.reader()));
+            } else if (omissions == LEFT_OUT) {
                 out.nested(leftOut.reader());
-                leftOut.resize(0);
             }
+            erasedPlaces = 0;
+            leftOut.resize(0);
         }
 
         public void addErasure(Erasure erasure) {

@@ -7,7 +7,6 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Anchors;
 import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.ErasureTombstone;
@@ -98,10 +97,12 @@ final class Barring {
         // The other aliases are left out only for want of their anchor.
         int aliases = leftOut & Anchors.aliasesOf(home.limits(), event);
         int barred = (leftOut & ~aliases) | (aliases & expired) | erasedAmong(home, event, aliases);
+        int erased = 0;
         for (int rest = barred; rest != 0; rest &= rest - 1) {
             int i = Integer.numberOfTrailingZeros(rest);
             if ((expired & 1 << i) == 0 || home.erasures().isErased(event.array(), event.identifierOffset(i))) {
                 home.erasures().noteMention();
+                erased |= 1 << i;
             } else {
                 outcomes.noteLeftOut(event.array(), event.identifierOffset(i), event.identifierLength(i));
             }
@@ -109,26 +110,10 @@ final class Barring {
         boolean anyCounts = leftOut != all(event);
         if (!anyCounts) {
             outcomes.add(barred == 0 ? Status.ALIASES_ALONE : expired == barred ? Status.EXPIRED : Status.ERASED);
-        } else if (event.op() == Op.LINK
-                && home.edition().isAtLeast(Edition.SIXTH)
-                && (barred & strongestOf(home, event)) != 0) {
-            outcomes.noteStrongestLeftOut();
+        } else if (event.op() == Op.LINK && home.edition().isAtLeast(Edition.SIXTH)) {
+            outcomes.noteErased(erased);
         }
         return anyCounts;
-    }
-
-    /** The one that a sender's {@code profiles=true} asks about: the best owner that is no alias, and the first of equals. */
-    private static int strongestOf(Home home, EventCursor link) {
-        int strongest = 0;
-        Seniors.Role best = null;
-        for (int rest = all(link) & ~Anchors.aliasesOf(home.limits(), link); rest != 0; rest &= rest - 1) {
-            var role = Seniors.Role.of(link.array(), link.identifierOffset(Integer.numberOfTrailingZeros(rest)));
-            if (best == null || role.ownsBefore(best)) {
-                best = role;
-                strongest = Integer.lowestOneBit(rest);
-            }
-        }
-        return strongest;
     }
 
     private static int erasedAmong(Home home, EventCursor event, int set) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up the profiles of one request's saved links. They are saved already, so a lookup that fails only leaves its profile out. */
@@ -97,9 +99,10 @@ final class Enrichment {
         return tenants.quotas()
                 .lookUp(call, tenant, leads.size(), () -> resolve(tenant, identifiers, position))
                 .thenAccept(found -> {
+                    EventCursor links = part.submission().batch().cursor();
                     for (int i = 0; !hasEnded && i < leads.size(); i++) {
                         Lead lead = leads.get(i);
-                        ProfileView profile = wasLeftOut(lead, outcomes, part)
+                        ProfileView profile = wasLeftOut(lead, outcomes, part, links)
                                 ? null
                                 : found.profiles().get(i);
                         part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
@@ -108,11 +111,21 @@ final class Enrichment {
     }
 
     /** An erased or expired identifier may be known again by now, as the next holder's of a phone number or a tablet. */
-    private static boolean wasLeftOut(Lead lead, Outcomes outcomes, EventResults.Part part) {
+    private static boolean wasLeftOut(Lead lead, Outcomes outcomes, EventResults.Part part, EventCursor links) {
         int place = part.places().applyAsInt(lead.indexInBatch());
         return outcomes.status(place) == Status.ERASED
-                || outcomes.isStrongestLeftOut(place)
+                || isAmong(outcomes.erasedPlaces(place), lead, links)
                 || (outcomes.hasLeftOut() && outcomes.leftOut(place).contains(lead.identifier()));
+    }
+
+    /** The places are those of the batch, which sorts a link's identifiers. The cursor only moves on, as the leads do. */
+    private static boolean isAmong(int places, Lead lead, EventCursor links) {
+        if (places == 0) {
+            return false;
+        }
+        links.advanceTo(lead.indexInBatch());
+        return IntStream.range(0, links.identifierCount())
+                .anyMatch(i -> (places & 1 << i) != 0 && links.identifier(i).equals(lead.identifier()));
     }
 
     private CompletableFuture<Resolution> resolve(TenantEntry tenant, List<Identifier> identifiers, long atLeast) {

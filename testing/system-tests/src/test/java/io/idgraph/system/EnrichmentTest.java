@@ -108,6 +108,25 @@ class EnrichmentTest {
         assertThat(late).extracting(Result::profileId).containsExactly(null, idOf(tenant, "device:other"));
     }
 
+    /** The log has an event's identifiers sorted, and not as they were named. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void amongEqualsOnlyTheFirstNamedDecidesThat(int partitions) {
+        Tenant tenant = SharedCluster.newTenant("enriched-equals-" + partitions, Map.of("partitions", partitions));
+        tenant.send(List.of(Event.link(SEEN, "login:ann", "cookie:m"), Event.erase("e", "login:ann")));
+        tenant.send(List.of(Event.link(System.currentTimeMillis() + 10_000, "login:bob", "cookie:m")));
+
+        List<Result> late = tenant.sendWithProfiles(List.of(
+                Event.link(SEEN, "cookie:m", "cookie:a"),
+                Event.link(SEEN, "cookie:m", "cookie:z"),
+                Event.link(SEEN, "cookie:a", "cookie:m"),
+                Event.link(SEEN, "cookie:z", "cookie:m")));
+
+        assertThat(late)
+                .extracting(Result::profileId)
+                .containsExactly(null, null, idOf(tenant, "cookie:a"), idOf(tenant, "cookie:z"));
+    }
+
     @Test
     void overTheLookupQuotaALinkIsSavedWithoutItsProfileAndIsNoInternalError() throws Exception {
         Tenant tenant = SharedCluster.newTenant("enriched-over-quota", Map.of());
