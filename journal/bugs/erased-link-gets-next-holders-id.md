@@ -7,5 +7,7 @@
 - **A second case:** if another of the link's identifiers counted, its status was `applied`, and the outcome did not say what it had left out as erased. From the sixth edition it has a bit for each such identifier.
 - **Wrong guess:** that was first one mark, for the strongest. But the log sorts a link's identifiers, so the rules cannot know which of two cookies was named first.
   [A second reading](../review-0.6.0-stamping-and-stats.md) got Bob's ID for one order, and a false `null` for the other. Now the gateway, which knows the order, picks the bit.
-- **Left:** the ID is read after the whole request. If the link, the erasure and Bob's link are in one request, Ann's link gets Bob's ID. It is a [known issue](../../docs/known-issues.md).
-- **Test:** `EnrichmentTest.anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder`, `norIfItsOtherIdentifierStillCounts` and `amongEqualsOnlyTheFirstNamedDecidesThat`.
+- **A third case:** the ID is read after the whole request, which may also have Ann's erasure and Bob's link. So a profile that has changed since a later erasure of the request is not given.
+  The result then looks like a failed lookup, and the writers send the link again, which shows whether it is erased. Giving `null` would be wrong for everybody else whose profile changed.
+- **Left:** if other requests erase her and link Bob in the moment between her write and its lookup, the lookup rightly shows that later state.
+- **Test:** `EnrichmentTest.anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder`, `norIfItsOtherIdentifierStillCounts` `amongEqualsOnlyTheFirstNamedDecidesThat` and `norIfHerErasureAndHisLinkFollowInTheSameRequest`.

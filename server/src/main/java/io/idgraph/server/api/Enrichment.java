@@ -5,6 +5,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
@@ -16,9 +17,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,11 +69,12 @@ final class Enrichment {
         }
         for (List<Lead> leads : byTenant.values()) {
             TenantEntry tenant = tenantOfEvent.apply(leads.getFirst().index());
+            NavigableSet<Long> erasures = positionsOfErasures(part, tenant, tenantOfEvent);
             for (int from = 0; from < leads.size(); from += LOOKUPS_PER_READ) {
                 List<Lead> some = leads.subList(from, Math.min(leads.size(), from + LOOKUPS_PER_READ));
                 // A refusal for the quota is an HTTP error, which only the API tells from an internal one.
-                reads.add(Futures.attempt(
-                                () -> withoutAliases(tenant, some).thenCompose(chosen -> read(tenant, chosen, part)))
+                reads.add(Futures.attempt(() -> withoutAliases(tenant, some)
+                                .thenCompose(chosen -> read(tenant, chosen, part, erasures)))
                         .handle((_, thrown) -> thrown == null ? null : Api.errorOf(thrown)));
             }
         }
@@ -78,6 +83,18 @@ final class Enrichment {
     /** Completes once all have ended, or the request is this old. It never fails. */
     CompletableFuture<?> endWithin(long millis) {
         return call.request().within(millis, Futures.allEnded(reads)).handle((_, _) -> hasEnded = true);
+    }
+
+    private static NavigableSet<Long> positionsOfErasures(
+            EventResults.Part part, TenantEntry tenant, IntFunction<TenantEntry> tenantOfEvent) {
+        Outcomes outcomes = Objects.requireNonNull(part.outcomes());
+        return part.submission().decisions().stream()
+                .filter(decision -> decision.op() == Op.ERASE && decision.indexInBatch() >= 0)
+                .filter(erasure -> tenantOfEvent.apply(erasure.index()).name().equals(tenant.name()))
+                .map(erasure -> part.places().applyAsInt(erasure.indexInBatch()))
+                .filter(place -> place >= 0 && outcomes.status(place) == Status.APPLIED)
+                .map(outcomes::position)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** An alias may be taken by somebody else. Only the home knows the policy, so it is asked only where that can matter. */
@@ -91,7 +108,8 @@ final class Enrichment {
                         .toList());
     }
 
-    private CompletableFuture<Void> read(TenantEntry tenant, List<Lead> leads, EventResults.Part part) {
+    private CompletableFuture<Void> read(
+            TenantEntry tenant, List<Lead> leads, EventResults.Part part, NavigableSet<Long> erasures) {
         Outcomes outcomes = Objects.requireNonNull(part.outcomes());
         long position =
                 outcomes.position(part.places().applyAsInt(leads.getLast().indexInBatch()));
@@ -105,7 +123,12 @@ final class Enrichment {
                         ProfileView profile = wasLeftOut(lead, outcomes, part, links)
                                 ? null
                                 : found.profiles().get(i);
-                        part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
+                        Long nextErasure =
+                                erasures.higher(outcomes.position(part.places().applyAsInt(lead.indexInBatch())));
+                        // Such a profile may be the next holder's. Sent again, the link shows whether it was erased.
+                        if (profile == null || nextErasure == null || profile.version() <= nextErasure) {
+                            part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
+                        }
                     }
                 });
     }

@@ -127,6 +127,26 @@ class EnrichmentTest {
                 .containsExactly(null, null, idOf(tenant, "cookie:a"), idOf(tenant, "cookie:z"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void norIfHerErasureAndHisLinkFollowInTheSameRequest(int partitions) {
+        Tenant tenant = SharedCluster.newTenant("enriched-at-once-" + partitions, Map.of("partitions", partitions));
+        String phone = "phone:+14155552671";
+        List<Event> events = List.of(
+                Event.link(SEEN, "login:eve"),
+                Event.link(SEEN, phone, "cookie:c"),
+                Event.erase("e", "cookie:c"),
+                Event.link(System.currentTimeMillis() + 10_000, "login:bob", phone));
+
+        List<Result> first = tenant.sendWithProfiles(events);
+        List<Result> again = tenant.sendWithProfiles(events);
+
+        assertThat(List.of(first, again))
+                .allSatisfy(results -> assertThat(results)
+                        .extracting(Result::profileId)
+                        .containsExactly(idOf(tenant, "login:eve"), null, null, idOf(tenant, "login:bob")));
+    }
+
     @Test
     void overTheLookupQuotaALinkIsSavedWithoutItsProfileAndIsNoInternalError() throws Exception {
         Tenant tenant = SharedCluster.newTenant("enriched-over-quota", Map.of());
