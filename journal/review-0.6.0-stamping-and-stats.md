@@ -17,6 +17,7 @@ A model that wrote none of this used real nodes of 9674843e, a real Kafka broker
 | Stamping | 240,000 records of three tenants in four partitions, with erasures and forged stamps. One tenant was spread, and one had a quota of lookups. Two sources; three nodes and three sources killed in turn, and a source paused | None lost, reordered or changed. No ID was wrong or missing, or shared by two people. 4,793 repeats |
 | The source's keys | Each of a tenant's five scopes | `write`, `resolve` and `read` exit with 1 and write nothing. With `enrich`, an erasure is a dead letter |
 | Python's sender | 80,100 links of a whole and a spread tenant through two kills. On 0ac4520c, 200 beside two nodes of 0.5.1 | Every ID was right, and the 80,100 came in order |
+| The fix for one request, 7bd7eb50 | 40,000 events through Python's sender, of which none, 0.2% or 5% were erasures | Her link had no ID, and nobody else's lacked one. The resends cost: 2.4, 5.9 and 11.2 seconds, and up to 40% more log entries |
 | Catch-alls | 26 names, and groups of six emails, six phones or 12,000 cookies | All refused, but for the five above |
 | Sound groups | UUIDs, base 62 and counters as IDs | All whole. `alice` and `zed` among 150 names such as `bob7` are refused, as documented |
 | The faster `import` | 70,000 dirty rows, against 7a7fba3a | The same 47,246 profiles |
