@@ -9,5 +9,6 @@
   [A second reading](../review-0.6.0-stamping-and-stats.md) got Bob's ID for one order, and a false `null` for the other. Now the gateway, which knows the order, picks the bit.
 - **A third case:** the ID is read after the whole request, which may also have Ann's erasure and Bob's link. So a profile that has changed since a later erasure of the request is not given.
   The result then looks like a failed lookup, and the writers send the link again, which shows whether it is erased. Giving `null` would be wrong for everybody else whose profile changed.
+  That first cost a writer 5.9 s in place of 2.4 for 40,000 events, of which 0.2% were erasures. Links with a login or email are now spared, which we did not time.
 - **Left:** if other requests erase her and link Bob in the moment between her write and its lookup, the lookup rightly shows that later state.
 - **Test:** `EnrichmentTest.anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder`, `norIfItsOtherIdentifierStillCounts` `amongEqualsOnlyTheFirstNamedDecidesThat` and `norIfHerErasureAndHisLinkFollowInTheSameRequest`.

@@ -125,12 +125,18 @@ final class Enrichment {
                                 : found.profiles().get(i);
                         Long nextErasure =
                                 erasures.higher(outcomes.position(part.places().applyAsInt(lead.indexInBatch())));
-                        // Such a profile may be the next holder's. Sent again, the link shows whether it was erased.
-                        if (profile == null || nextErasure == null || profile.version() <= nextErasure) {
+                        if (profile == null
+                                || nextErasure == null
+                                || !mayHaveChangedHands(lead, profile, nextErasure)) {
                             part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
                         }
                     }
                 });
+    }
+
+    /** Sent again, the link shows whether it was erased. Whoever returns with a login or email is the same person. */
+    private static boolean mayHaveChangedHands(Lead lead, ProfileView profile, long erasure) {
+        return profile.version() > erasure && !lead.identifier().countsAs().isPerson();
     }
 
     /** An erased or expired identifier may be known again by now, as the next holder's of a phone number or a tablet. */
