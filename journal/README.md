@@ -240,6 +240,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [review-0.6.0-lease-and-clocks](review-0.6.0-lease-and-clocks.md): the lease on keys, wrong clocks and planned stops.
 - [review-0.6.0-upgrades](review-0.6.0-upgrades.md): mixed clusters, and the record of clients' requests under faults.
 - [review-0.6.0-stamping-and-stats](review-0.6.0-stamping-and-stats.md): stamping, catch-all groups, stats and the audit.
+- [review-0.6.0-spread-writes](review-0.6.0-spread-writes.md): the tick, hedged drafts and late writes, under faults.
+- [review-0.6.0-overload](review-0.6.0-overload.md): skipped events, starved leaders and the warm-up.
 - [review-0.6.0-clocks-and-revert](review-0.6.0-clocks-and-revert.md): freed claims, unconfirmed clocks and changed tests.
 - [review-0.6.0-fast-paths](review-0.6.0-fast-paths.md): pipelined lookups, repeats and the parser under faults.
 - [review-0.6.0-features](review-0.6.0-features.md): aliases, Parquet, typed lookups and the audit.
