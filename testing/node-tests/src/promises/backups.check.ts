@@ -138,7 +138,9 @@ test("the feed and the archive keep exact copies while nodes fail, and when all 
     });
   }
   await step("a copy from just before an erasure lacks that person", async () => {
-    const { position } = pick(receipts.filter(({ tenant, op }) => tenant === "shop-4" && op === "erase"));
+    const { position, time } = pick(receipts.filter(({ tenant, op }) => tenant === "shop-4" && op === "erase"));
+    // A snapshot ships no log, which is promised only this much later.
+    await sleep(Math.max(0, time + LOSS_MS - performance.now()));
     await succeeded(operate("backup", "now"));
     await succeeded(operate("restore", archive, "-t", "shop-4", "--to", `${position - 1}`, "--as", "erased"));
     const { ids } = await exportOf(nodes, "erased");
