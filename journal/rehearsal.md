@@ -119,3 +119,8 @@ Three nodes of two cores on a busy machine, with a round trip of 10 ms and their
 - We restarted all nodes to change their build, which also erased what they knew of starved machines.
 
 It all took 79 core-hours.
+
+## The second rehearsal
+
+**The question,** written before the machines were taken. Does one cell now keep the ack p99 of 250 ms with the mix at 250,000 events and 33,000 lookups a second, and which documented settings does that need?
+The stalls came from hosts that withhold cores and from the planner's answer to them, which one machine does not show. So it again takes one cell of 16 machines, with one driver on each of six more.
