@@ -8,7 +8,7 @@ A model that wrote none of this used real nodes of 9674843e, a real Kafka broker
 |---|---|
 | An erased person's late link got the ID of her phone's next holder if it also had a new cookie. The first fix, 4b6563f3, still gave it for two cookies | [Fixed](bugs/erased-link-gets-next-holders-id.md) from level 3. Until an upgrade is finalized, such a link still gets his ID |
 | The same happens if her link, her erasure and the next holder's link are in one request | [Fixed](bugs/erased-link-gets-next-holders-id.md) after this reading. Ending a request at each erasure would have cost a round trip for each |
-| `import --group-by` linked catch-alls with a digit, such as `unmatched_2026` | [Fixed](bugs/catch-all-group-linked.md). `anonymous_0` and `1970-01-01` are still believed |
+| `import --group-by` linked catch-alls with a digit, such as `unmatched_2026` | [Fixed](bugs/catch-all-group-linked.md). `anonymous_0` and `1970-01-01` were fixed later |
 
 ## What held
 

@@ -9,8 +9,12 @@
 - **The names.** `CatchAllNames` has English words and sentinels such as `-2`. Since no list is complete, it also takes any name without a digit that has a character which
   none of the table's numbered IDs has, given at least 100 of those and at most 10 such words.
 - **Numbered catch-alls.** [A second reading](../review-0.6.0-stamping-and-stats.md) found `unmatched_2026` and `UNKNOWN-1` still linked, since any digit made a name an ID. A name that begins with such a word
-  and a separator is now refused too, if the table has at most 10 of them. With more, each is taken for one orphan's ID. `anon-17` and `guest_4f2` stay IDs.
+  and a separator is now refused too, if the table has at most 10 of them. With more, each is taken for one orphan's ID.
+- **A third reading** left `anonymous_0` and `1970-01-01` linked. The cause was that names with and without a digit had different lists and rules. Now both have the same two:
+  a name is one of the words, alone or with a suffix that at most 10 names of the table give that word; or it has rare characters, which at most 10 names and a hundredth of the numbered IDs have.
+  A numbered name needs two of those, since one comes by chance. A day is never an ID. So a lone `anon-17`, which a test had demanded to be an ID, is now refused, and eleven such names are IDs.
+  A test with 600 tables of random IDs then refused `xxx_Wlg_yl5F`, so only a number may follow a word of three letters.
 - **Rejected:** any name without a digit would refuse one in 2,500 hexadecimal IDs of eight characters, and all user names. Adding the words to the cluster's fillers would change what links keep, which needs an edition.
   Refusing every group with two emails would lose those of honest people, which the report lists as `split`.
-- **Left:** a catch-all with an ordinary ID and within all limits looks like a person, and is believed.
-- **Tests:** `GroupedRowsTest.aGroupBeyondALimitIsNotLinked`, `aCatchAllIsNotLinkedHoweverSmall`, `anyWordAmongNumberedGroupsIsACatchAll`, `aFewNumberedCatchAllsAreNotLinkedButManySuchNamesAreIds`, and `MoveInTest.groupsThatCannotBeOnePersonAreLeftOut`.
+- **Left:** a catch-all with an ordinary ID and within all limits looks like a person, and is believed. So are more than ten that share a word, which look like visitors' IDs.
+- **Tests:** `GroupedRowsTest.aGroupBeyondALimitIsNotLinked`, `aCatchAllIsNotLinkedHoweverSmall`, `anyWordAmongNumberedGroupsIsACatchAll`, `aFewNumberedCatchAllsAreNotLinkedButManySuchNamesAreIds`, `aDayIsACatchAll`, `soIsANumberedNameThatIsSpelledUnlikeTheOthers`, `noRandomIdIsTakenForACatchAll`, and `MoveInTest.groupsThatCannotBeOnePersonAreLeftOut`.

@@ -1,21 +1,25 @@
 package io.idgraph.connectors.file;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the names under which an old system gathers what it could not match, such as {@code UNMATCHED}, from its profiles'
  * IDs. No list has every such word, so a name also counts that is spelled unlike all of one tenant's true IDs.
  */
 final class CatchAllNames {
-    /** So many IDs show nearly every letter that IDs of their kind can have. */
-    private static final int NUMBERED_MIN = 100;
+    /** Names that are alike in some way are a kind of ID once there are more than this. */
+    private static final int FEW = 10;
 
-    /** With more, the table names its profiles by words. */
-    private static final int WORDS_MAX = 10;
+    /** A character is rare if the table has this many numbered IDs for each name that has it. */
+    private static final int RARITY = 100;
 
     private static final String HOLDER = "(?:profile|person|people|user|customer|visitor|contact|identity|identities"
             + "|identifier|id|group|cluster|bucket|record|traffic|cookie|device)s?";
@@ -29,61 +33,95 @@ final class CatchAllNames {
                     + "|leftovers?|all|dummy|generic|shared|anon(?:ymous)?|guests?|bots?|junk|error|pending|temp|tmp|test|empty"
                     + "|blank|void|none|null|missing|ambiguous|quarantined?|x{3,}";
 
-    private static final Pattern WORD =
-            Pattern.compile("(?:" + HOLDER + ")?(?:" + LACK + "|" + REST + ")(?:" + HOLDER + ")?");
+    private static final String WORDS =
+            "(?:" + HOLDER + "[-_ ]?)?(?:" + LACK + "|" + REST + ")(?:[-_ ]?" + HOLDER + ")?";
 
-    /** A catch-all for each year or region, such as {@code unmatched-eu-1}. If there are many, each is one orphan's ID. */
-    private static final Pattern NUMBERED_WORD =
-            Pattern.compile("(?:" + LACK + "|orphan(?:s|ed)?)[-_.: ].*", Pattern.CASE_INSENSITIVE);
+    private static final Pattern WORD = Pattern.compile(WORDS);
+
+    /**
+     * A catch-all for each year or region, such as {@code unmatched-eu-1}. If there are many, each is one visitor's ID. A random
+     * ID can begin with a word of three letters, so only a number may follow those.
+     */
+    private static final Pattern NUMBERED_WORD = Pattern.compile(
+            "[^\\p{L}\\d]*(" + WORDS + ")(?:[-_.:/# ]?\\d+|(?<=\\p{L}{4})[-_.:/# ].*)", Pattern.CASE_INSENSITIVE);
 
     private static final Pattern NO_LETTER = Pattern.compile("\\P{L}");
 
-    /** A shorter row of nines is an ID that a counter reaches. */
-    private static final Pattern NUMBER = Pattern.compile("-(?:\\d|9+)|9{8,}");
+    /** Negative numbers, nines and days. A shorter row of nines is an ID that a counter reaches. */
+    private static final Pattern SENTINEL = Pattern.compile("-(?:\\d|9+)|9{8,}"
+            + "|\\d{4}([-/])[01]\\d\\1[0-3]\\d(?:[T ]00:00(?::00(?:\\.0+)?)?(?:Z| ?UTC|\\+00(?::?00)?)?)?");
 
     private final Set<String> numbered = new HashSet<>();
-    private final Set<String> words = new HashSet<>();
-    private final Set<String> numberedWords = new HashSet<>();
+    private final Set<String> unnumbered = new HashSet<>();
+    private final Map<String, Set<String>> byWord = new HashMap<>();
+    private final Map<Character, Set<String>> byCharacter = new HashMap<>();
     private final BitSet usualCharacters = new BitSet();
+    private String noted = "";
 
     /** The order of the names changes nothing. */
     void note(String name) {
-        if (!hasDigit(name)) {
-            if (words.size() <= WORDS_MAX) {
-                words.add(name);
-            }
+        if (name.equals(noted)) {
             return;
         }
-        if (numberedWords.size() <= WORDS_MAX && isNumberedWord(name)) {
-            numberedWords.add(name);
-        }
-        if (numbered.size() < NUMBERED_MIN) {
-            numbered.add(name);
+        noted = name;
+        addUpTo(FEW * RARITY, hasDigit(name) ? numbered : unnumbered, name);
+        String word = numberedWord(name);
+        if (word != null) {
+            addUpTo(FEW + 1, byWord.computeIfAbsent(word, _ -> new HashSet<>()), name);
         }
         for (int i = 0; i < name.length(); i++) {
-            usualCharacters.set(name.charAt(i));
+            char c = name.charAt(i);
+            if (!usualCharacters.get(c)) {
+                Set<String> names = byCharacter.computeIfAbsent(c, _ -> new HashSet<>());
+                names.add(name);
+                usualCharacters.set(c, names.size() > FEW);
+            }
         }
     }
 
     /** Once all names have been noted. */
     boolean include(String name) {
-        if (hasDigit(name)) {
-            boolean isSentinel = (name.charAt(0) == '-' || name.charAt(0) == '9')
-                    && NUMBER.matcher(name).matches();
-            return isSentinel || (numberedWords.size() <= WORDS_MAX && numberedWords.contains(name));
+        if (standsOut(name)) {
+            return true;
         }
-        boolean standsOut = numbered.size() == NUMBERED_MIN
-                && words.size() <= WORDS_MAX
-                && !name.chars().allMatch(usualCharacters::get);
-        return standsOut
-                || WORD.matcher(NO_LETTER.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(""))
-                        .matches();
+        if (!hasDigit(name)) {
+            return WORD.matcher(NO_LETTER.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(""))
+                    .matches();
+        }
+        String word = numberedWord(name);
+        return word != null
+                ? byWord.getOrDefault(word, Set.of()).size() <= FEW
+                : SENTINEL.matcher(name).matches();
     }
 
-    /** The first letter spares nearly every row the pattern. */
-    private static boolean isNumberedWord(String name) {
-        return "unoUNO".indexOf(name.charAt(0)) >= 0
-                && NUMBERED_WORD.matcher(name).matches();
+    /** One rare character in a numbered name may be chance. A table that names many profiles by words has rare letters too. */
+    private boolean standsOut(String name) {
+        if (unnumbered.size() * FEW > numbered.size()) {
+            return false;
+        }
+        int rare = 0;
+        for (int i = 0; i < name.length(); i++) {
+            char c = name.charAt(i);
+            if (!usualCharacters.get(c) && byCharacter.getOrDefault(c, Set.of()).size() * RARITY <= numbered.size()) {
+                rare++;
+            }
+        }
+        return rare > (hasDigit(name) ? 1 : 0);
+    }
+
+    /** The first two characters spare most IDs the pattern. */
+    private static @Nullable String numberedWord(String name) {
+        if (!hasDigit(name) || SpreadsheetCells.isDigit(name, 0) || SpreadsheetCells.isDigit(name, 1)) {
+            return null;
+        }
+        Matcher matcher = NUMBERED_WORD.matcher(name);
+        return matcher.matches() ? matcher.group(1).toLowerCase(Locale.ROOT) : null;
+    }
+
+    private static void addUpTo(int size, Set<String> names, String name) {
+        if (names.size() < size) {
+            names.add(name);
+        }
     }
 
     private static boolean hasDigit(String name) {

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,14 +97,25 @@ class GroupedRowsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ann", "restaurant", "anon-17", "guest_4f2", "99999", "-4127755821"})
+    @ValueSource(strings = {"ann", "restaurant", "anna-17", "all3xYz", "2026-01-01-4f2", "99999", "-4127755821"})
     void aTrueIdIsNoCatchAll(String name) throws IOException {
         assertThat(read(List.of(name + ",email,a@x.org", name + ",cookie,c")))
                 .containsExactly("email:a@x.org cookie:c");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"unmatched_202%d", "UNKNOWN-%d", "unmatched-eu-%d", "no_match.%d", "orphans %d"})
+    @ValueSource(
+            strings = {
+                "unmatched_202%d",
+                "UNKNOWN-%d",
+                "unmatched-eu-%d",
+                "no_match.%d",
+                "orphans %d",
+                "anonymous_%d",
+                "guest_4f%d",
+                "Default%d",
+                "user-unknown-%d"
+            })
     void aFewNumberedCatchAllsAreNotLinkedButManySuchNamesAreIds(String name) throws IOException {
         List<String> rows = new ArrayList<>();
         IntStream.range(0, 10).forEach(i -> rows.add(name.formatted(i) + ",cookie,c" + i));
@@ -119,6 +132,45 @@ class GroupedRowsTest {
         rows.removeIf(row -> row.matches("[a-e][a-f],.*"));
 
         assertThat(read(rows)).contains("2 several_people", "login:u254").noneMatch(link -> link.contains("cookie"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1970-01-01", "9999-12-31", "1900-01-01 00:00:00", "1970-01-01T00:00:00.000Z"})
+    void aDayIsACatchAll(String name) throws IOException {
+        assertThat(read(List.of(name + ",email,a@x.org", name + ",cookie,c"))).containsExactly("2 several_people");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ohne_zuordnung_2", "inconnu1", "01.01.1970"})
+    void soIsANumberedNameThatIsSpelledUnlikeTheOthers(String name) throws IOException {
+        List<String> rows = new ArrayList<>(List.of(name + ",email,a@x.org", name + ",cookie,c"));
+        IntStream.rangeClosed(1, 100).forEach(i -> rows.add("%d,login,u%d".formatted(i, i)));
+
+        assertThat(read(rows))
+                .hasSize(101)
+                .filteredOn(row -> !row.startsWith("login:"))
+                .containsExactly("2 several_people");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0123456789",
+                "0123456789abcdef",
+                "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_"
+            })
+    void noRandomIdIsTakenForACatchAll(String alphabet) {
+        var random = new Random(1);
+        for (int table = 0; table < 200; table++) {
+            var catchAlls = new CatchAllNames();
+            List<String> names = Stream.generate(() -> random.ints(12, 0, alphabet.length())
+                            .mapToObj(i -> alphabet.substring(i, i + 1))
+                            .collect(Collectors.joining()))
+                    .limit(50 + 10 * table)
+                    .toList();
+            names.forEach(catchAlls::note);
+            assertThat(names).noneMatch(catchAlls::include);
+        }
     }
 
     @Test
