@@ -64,6 +64,7 @@ class SaveArchive {
         TestClient admin = cluster.admin();
         SaveDirectory.TENANTS.forEach(tenant -> new Story(admin, tenant, era).tell());
         ForgettingStory.tellInNewTenants(admin, era).forEach(facts.withArray(SaveDirectory.FORGETTING)::add);
+        MovingInStory.tellInNewTenants(cluster, era, facts);
         for (String scope : List.of("read", "write", "admin")) {
             facts.withObject("keys").put(cluster.newKey(SaveDirectory.WHOLE, scope), scope);
         }

@@ -125,6 +125,7 @@ class SaveDirectory {
         TENANTS.forEach(tenant -> new Story(admin, tenant, era).tell());
         twinsTenants.addAll(TwinsStory.tellInNewTenants(admin, era));
         ForgettingStory.tellInNewTenants(admin, era).forEach(facts.withArray(FORGETTING)::add);
+        MovingInStory.tellInNewTenants(cluster, era, facts);
         for (String scope : List.of("read", "write", "admin")) {
             facts.withObject("keys").put(cluster.newKey(WHOLE, scope), scope);
         }

@@ -57,6 +57,7 @@ class SavedArchiveTest {
             SavedDirectoryTest.checkKeys(cluster, facts);
             facts.get(SaveDirectory.FORGETTING)
                     .forEach(tenant -> new ForgettingStory(admin, tenant.asText()).checkSequel());
+            MovingInStory.checkSequels(cluster, facts);
             for (String tenant : SaveDirectory.TENANTS) {
                 for (String era : Story.ERAS) {
                     new Story(admin, tenant, era).checkProfiles();

@@ -53,7 +53,14 @@ class SavedDirectoryTest {
             assertThat(answers.findValues("redirected_from")).isNotEmpty();
             String name = archive.getFileName().toString();
             boolean isOfFirstLevel = name.compareTo("0.5.1") < 0 || name.contains("level-1");
-            assertThat(admin.get("/v1/cluster").ok().get("level").asInt()).isEqualTo(Levels.SECOND);
+            int level = name.compareTo("0.6.0") < 0 ? Levels.SECOND : Levels.THIRD;
+            assertThat(admin.get("/v1/cluster").ok().get("level").asInt()).isEqualTo(level);
+            if (level >= Levels.THIRD) {
+                // Restored copies take no writes until the operator has said that there was no archive.
+                admin.send("DELETE", "/v1/backup", "{}").ok();
+                TestCluster.await(
+                        () -> !admin.get("/v1/cluster").body().matches("(?s).*(restore_needs_archive|census_).*"));
+            }
             Map<String, Upgrade> upgrades = new HashMap<>();
             answers.forEachEntry((path, saved) -> {
                 String tenant = path.replaceFirst("^(/v1/tenants/[^/]+).*", "$1");
@@ -75,6 +82,8 @@ class SavedDirectoryTest {
             facts.path(SaveDirectory.TWINS).forEach(tenant -> new TwinsStory(admin, tenant.asText()).checkSequel());
             facts.path(SaveDirectory.FORGETTING)
                     .forEach(tenant -> new ForgettingStory(admin, tenant.asText()).checkSequel());
+            MovingInStory.checkAudits(cluster, facts);
+            MovingInStory.checkSequels(cluster, facts);
 
             for (String tenant : SaveDirectory.TENANTS) {
                 for (String era : Story.ERAS) {
