@@ -20,6 +20,12 @@
  *   <li>Credit follows the rate and the round trip, so neither a door nor a shard has a fixed window.
  * </ol>
  *
+ * <p>An account whose writes are all refused gets only 256 KiB. A leader withholds no credit for a replica that it can do
+ * without: for five minutes, that is a slow voter that can be moved, or a new replica beside three sound ones.
+ *
+ * <p>Past the door, a tenant has at most about half a second of its work in its log, so its retractions can pass the rest.
+ * A node that is short of CPU serves the shards that it leads first, and lets its followers lag.
+ *
  * <p>Nothing here is replicated or stored. The leaders' bounds in {@code WriteLimits} are the last defence, against
  * more gateways than a shard can serve.
  */
