@@ -25,6 +25,7 @@ class PlantedReadBugsTest {
                         EpochMessagesTest.class,
                         OverlappingDeliveriesTest.class,
                         HeldAcksTest.class,
+                        HomeMoveTest.class,
                         HopelessWritesTest.class))
                 .isInstanceOf(AssertionError.class);
     }

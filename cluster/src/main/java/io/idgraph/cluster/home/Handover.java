@@ -8,6 +8,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.control.api.Feature;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +24,10 @@ record Handover(LeaderContext context, Shard shard, TenantReplica tenant) {
     /** Sends the stopped home to its successor, and then frees it. Any later leader may do this again. */
     CompletableFuture<?> send(HomeReplica leaving) {
         int move = leaving.moves();
-        return new ChunkSender(context, tenant.ref(), tenant.ownership().successor(), Method.ADOPT_HOME, move)
-                .sendAndClose(leaving.snapshot())
-                .thenCompose(_ -> shard.propose(new Forget(move).commandFor(tenant.ref())));
+        var sender = new ChunkSender(context, tenant.ref(), tenant.ownership().successor(), Method.ADOPT_HOME, move);
+        var adopted = Feature.HOME_CHUNKS_AHEAD.isOnAt(shard.level())
+                ? sender.sendAheadAndClose(leaving.snapshot())
+                : sender.sendAndClose(leaving.snapshot());
+        return adopted.thenCompose(_ -> shard.propose(new Forget(move).commandFor(tenant.ref())));
     }
 }

@@ -43,6 +43,9 @@ public enum Feature {
     /** A checkpoint's frames are sent ahead of the requests for them, so a copy is not bound by round trips. */
     FRAMES_AHEAD(Levels.THIRD),
 
+    /** A moving home's chunks are sent without waiting for each other, since its tenant's writes wait for them all. */
+    HOME_CHUNKS_AHEAD(Levels.THIRD),
+
     /** A lookup can list members by type and recency, and a key can be limited to some types. */
     TYPED_LOOKUPS(Levels.THIRD),
 
