@@ -5,7 +5,6 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
@@ -17,12 +16,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +32,7 @@ final class Enrichment {
     private final List<CompletableFuture<?>> reads = new ArrayList<>(0);
     private boolean hasEnded;
 
-    /** A link's profile, which is null if its strongest identifier has none. */
+    /** A link's profile, which is null if its strongest identifier has none, or may be somebody else's by now. */
     record Found(String identifier, @Nullable ProfileView profile) {
         void writeTo(JsonGenerator json) throws IOException {
             json.writeStringField("profile_id", profile == null ? null : profile.id());
@@ -43,6 +40,9 @@ final class Enrichment {
             json.writeStringField("profile_of", identifier);
         }
     }
+
+    /** A link whose identifier was found in a profile that has changed since the link's position. */
+    private record Overtaken(Lead lead, long position, ProfileView profile) {}
 
     Enrichment(Tenants tenants, Call call) {
         this.tenants = tenants;
@@ -69,14 +69,14 @@ final class Enrichment {
         }
         for (List<Lead> leads : byTenant.values()) {
             TenantEntry tenant = tenantOfEvent.apply(leads.getFirst().index());
-            NavigableSet<Long> erasures = positionsOfErasures(part, tenant, tenantOfEvent);
+            List<Overtaken> overtaken = new ArrayList<>(0);
+            List<CompletableFuture<?>> lookups = new ArrayList<>();
             for (int from = 0; from < leads.size(); from += LOOKUPS_PER_READ) {
                 List<Lead> some = leads.subList(from, Math.min(leads.size(), from + LOOKUPS_PER_READ));
-                // A refusal for the quota is an HTTP error, which only the API tells from an internal one.
-                reads.add(Futures.attempt(() -> withoutAliases(tenant, some)
-                                .thenCompose(chosen -> read(tenant, chosen, part, erasures)))
-                        .handle((_, thrown) -> thrown == null ? null : Api.errorOf(thrown)));
+                lookups.add(quietly(() ->
+                        withoutAliases(tenant, some).thenCompose(chosen -> read(tenant, chosen, part, overtaken))));
             }
+            reads.add(quietly(() -> Futures.allEnded(lookups).thenCompose(_ -> check(tenant, overtaken, part))));
         }
     }
 
@@ -85,16 +85,9 @@ final class Enrichment {
         return call.request().within(millis, Futures.allEnded(reads)).handle((_, _) -> hasEnded = true);
     }
 
-    private static NavigableSet<Long> positionsOfErasures(
-            EventResults.Part part, TenantEntry tenant, IntFunction<TenantEntry> tenantOfEvent) {
-        Outcomes outcomes = Objects.requireNonNull(part.outcomes());
-        return part.submission().decisions().stream()
-                .filter(decision -> decision.op() == Op.ERASE && decision.indexInBatch() >= 0)
-                .filter(erasure -> tenantOfEvent.apply(erasure.index()).name().equals(tenant.name()))
-                .map(erasure -> part.places().applyAsInt(erasure.indexInBatch()))
-                .filter(place -> place >= 0 && outcomes.status(place) == Status.APPLIED)
-                .map(outcomes::position)
-                .collect(Collectors.toCollection(TreeSet::new));
+    /** A refusal for the quota is an HTTP error, which only the API tells from an internal one. */
+    private static <T> CompletableFuture<?> quietly(Supplier<CompletableFuture<T>> read) {
+        return Futures.attempt(read).handle((_, thrown) -> thrown == null ? null : Api.errorOf(thrown));
     }
 
     /** An alias may be taken by somebody else. Only the home knows the policy, so it is asked only where that can matter. */
@@ -109,7 +102,7 @@ final class Enrichment {
     }
 
     private CompletableFuture<Void> read(
-            TenantEntry tenant, List<Lead> leads, EventResults.Part part, NavigableSet<Long> erasures) {
+            TenantEntry tenant, List<Lead> leads, EventResults.Part part, List<Overtaken> overtaken) {
         Outcomes outcomes = Objects.requireNonNull(part.outcomes());
         long position =
                 outcomes.position(part.places().applyAsInt(leads.getLast().indexInBatch()));
@@ -123,20 +116,41 @@ final class Enrichment {
                         ProfileView profile = wasLeftOut(lead, outcomes, part, links)
                                 ? null
                                 : found.profiles().get(i);
-                        Long nextErasure =
-                                erasures.higher(outcomes.position(part.places().applyAsInt(lead.indexInBatch())));
-                        if (profile == null
-                                || nextErasure == null
-                                || !mayHaveChangedHands(lead, profile, nextErasure)) {
-                            part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
+                        long linked = outcomes.position(part.places().applyAsInt(lead.indexInBatch()));
+                        if (profile != null && profile.version() > linked) {
+                            overtaken.add(new Overtaken(lead, linked, profile));
+                        } else {
+                            give(part, lead, profile);
                         }
                     }
                 });
     }
 
-    /** Sent again, the link shows whether it was erased. Whoever returns with a login or email is the same person. */
-    private static boolean mayHaveChangedHands(Lead lead, ProfileView profile, long erasure) {
-        return profile.version() > erasure && !lead.identifier().countsAs().isPerson();
+    /** An identifier that may have changed hands gets null. Sent again, its link would get the new holder. */
+    private CompletableFuture<?> check(TenantEntry tenant, List<Overtaken> links, EventResults.Part part) {
+        if (links.isEmpty() || hasEnded) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var handovers = new Handovers(
+                links.stream().map(link -> link.lead.identifier()).toList(),
+                links.stream().mapToLong(Overtaken::position).min().orElseThrow());
+        long through =
+                links.stream().mapToLong(link -> link.profile.version()).max().orElseThrow();
+        Handovers.Feed feed = (after, limit) -> ReadShares.persistently(
+                call, () -> call.onLoop(() -> tenants.service().changes(tenant, after, limit)));
+        return handovers.read(feed, through).whenComplete((_, _) -> {
+            for (Overtaken link : links) {
+                long version = link.profile.version();
+                if (!hasEnded && handovers.reaches(version)) {
+                    boolean isHandedOver = handovers.includes(link.lead.identifier(), link.position, version);
+                    give(part, link.lead, isHandedOver ? null : link.profile);
+                }
+            }
+        });
+    }
+
+    private static void give(EventResults.Part part, Lead lead, @Nullable ProfileView profile) {
+        part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
     }
 
     /** An erased or expired identifier may be known again by now, as the next holder's of a phone number or a tablet. */

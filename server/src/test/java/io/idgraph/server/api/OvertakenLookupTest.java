@@ -1,0 +1,266 @@
+package io.idgraph.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.server.TestClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With {@code profiles=true}, other requests come between a link and its lookup. The real API is in front of a simulated cluster. */
+@ParameterizedClass
+@ValueSource(ints = {1, 3})
+class OvertakenLookupTest {
+    private static final String PHONE = "phone:+14155552671";
+    private static final String EMAIL = "email:ann@shop.org";
+    private static final long NOW = 1_700_000_000_000L;
+
+    private final MeteredCluster cluster = new MeteredCluster(1, 3);
+    private final IdentityService service = cluster.gateways.getFirst().node.service();
+    private final StandInNode node = new StandInNode();
+    private final TestClient client = node.client("key");
+    private final AtomicInteger feedReads = new AtomicInteger();
+    private final TenantEntry tenant;
+    private final AtomicLong time = new AtomicLong(NOW);
+
+    OvertakenLookupTest(int partitions) throws IOException {
+        tenant = cluster.put("t", partitions);
+        node.answer("nowMillis", _ -> time.get());
+        node.answer("write", given -> simulate(() -> service.write(tenant, "", (EventBatch) given[2])));
+        node.answer("changes", given -> {
+            feedReads.incrementAndGet();
+            return simulate(() -> service.changes(tenant, (long) given[1], (int) given[2]));
+        });
+    }
+
+    @AfterEach
+    void close() {
+        node.close();
+    }
+
+    @Test
+    void anErasedPersonsLinkDoesNotGetHerNumbersNextHolder() {
+        assertNoId(stamp(link(PHONE, "cookie:c"), () -> send(op("erase", "cookie:c"), link("login:bob", PHONE))));
+    }
+
+    @Test
+    void norAfterAnUnlink() {
+        send(link("login:ann", EMAIL));
+
+        assertNoId(stamp(link(EMAIL), () -> send(op("unlink", "login:ann", EMAIL), link("login:bob", EMAIL))));
+    }
+
+    @Test
+    void norIfTheNumberKeptHerIdUntilHeCame() {
+        assertNoId(
+                stamp(link(PHONE, "cookie:c"), () -> send(op("unlink", PHONE, "cookie:c"), link("login:bob", PHONE))));
+    }
+
+    @Test
+    void norIfHeTookOverTheNewIdOfHerBrowser() {
+        send(link("login:ann", "cookie:c"));
+
+        assertNoId(stamp(
+                link("cookie:c"), () -> send(op("unlink", "login:ann", "cookie:c"), link("login:bob", "cookie:c"))));
+    }
+
+    @Test
+    void norIfHeCameBeforeSheLeft() {
+        send(link("login:ann", PHONE));
+
+        assertNoId(stamp(
+                link(PHONE), () -> send(op("release", "email:bob@shop.org", PHONE), op("unlink", "login:ann", PHONE))));
+    }
+
+    @Test
+    void norIfTheLinkNamedTheHashOfHerAddress() {
+        send(link("login:ann", EMAIL));
+
+        assertNoId(stamp(
+                link(Identifier.of(EMAIL).canonical().toString()),
+                () -> send(op("unlink", "login:ann", EMAIL), link("login:bob", EMAIL))));
+    }
+
+    @Test
+    void norBehindSeveralPagesOfOtherChanges() {
+        assertNoId(stamp(link(PHONE, "cookie:c"), () -> {
+            for (int request = 0; request < 10; request++) {
+                send(IntStream.range(0, 1_000)
+                        .mapToObj(_ -> link("cookie:other" + time.get()))
+                        .toArray(String[]::new));
+            }
+            send(op("erase", "cookie:c"), link("login:bob", PHONE));
+        }));
+        assertThat(feedReads).hasValueGreaterThan(1);
+    }
+
+    @Test
+    void aBusyProfileKeepsItsStampWhileOthersAreErased() {
+        send(link("login:eve", "cookie:e"));
+
+        JsonNode result = stamp(
+                link(PHONE, "cookie:c"),
+                () -> send(op("erase", "login:eve"), link(PHONE, "cookie:d"), link("login:ann", PHONE)));
+
+        assertThat(result.get("profile_id").textValue())
+                .isEqualTo(profileOf("login:ann").id());
+    }
+
+    @Test
+    void soDoesOneThatLosesAMemberAndKeepsItsId() {
+        JsonNode result = stamp(
+                link("login:ann", "cookie:c"),
+                () -> send(op("unlink", "login:ann", "cookie:c"), link("login:ann", "cookie:d")));
+
+        assertThat(result.get("profile_id").textValue())
+                .isEqualTo(profileOf("login:ann").id());
+    }
+
+    @Test
+    void withoutTheChangesOnlyAProfileThatHasNotChangedIsGiven() {
+        node.answer("changes", _ -> failedFuture(new ServiceException(Failure.GONE, "purged")));
+
+        JsonNode changed = stamp(link("login:ann"), () -> send(link("login:ann", "cookie:c")));
+        JsonNode unchanged = stamp(link("login:ann"), () -> send(link("login:bob")));
+
+        assertThat(changed.get("status").textValue()).isEqualTo("applied");
+        assertThat(changed.has("profile_id")).as("so a writer sends it again").isFalse();
+        assertThat(unchanged.get("profile_id").textValue())
+                .isEqualTo(profileOf("login:ann").id());
+    }
+
+    /** Judged by the identifier's profile after each event. Joining a profile that has just lost members may cost the ID too. */
+    @Test
+    void whateverComesBetween() {
+        int handovers = 0;
+        int grown = 0;
+        for (int seed = 0; seed < 150; seed++) {
+            var random = new Random(seed);
+            List<String> all =
+                    List.of("login:a" + seed, "login:b" + seed, "card:k" + seed, "device:d" + seed, "cookie:c" + seed);
+            String lead = all.get(2 + random.nextInt(3));
+            IntStream.range(0, 3).forEach(_ -> send(link(twoOf(all, random))));
+            List<@Nullable ProfileView> states = new ArrayList<>();
+
+            JsonNode result = stamp(link(lead), () -> {
+                states.add(profileOf(lead));
+                for (int i = 0; i < 5; i++) {
+                    String[] two = twoOf(all, random);
+                    send(
+                            switch (random.nextInt(6)) {
+                                case 0 -> op("erase", two[0]);
+                                case 1, 2 -> op("unlink", two);
+                                default -> link(two);
+                            });
+                    states.add(profileOf(lead));
+                }
+            });
+
+            String given = result.get("profile_id").textValue();
+            ProfileView last = states.getLast();
+            if (hasChangedHands(states)) {
+                handovers++;
+                assertThat(given)
+                        .as("seed %d", seed)
+                        .isIn(null, states.getFirst().id());
+            } else if (IntStream.range(1, states.size()).noneMatch(i -> exceeds(states.get(i - 1), states.get(i)))
+                    && given != null) {
+                grown += last.id().equals(states.getFirst().id()) ? 0 : 1;
+                assertThat(given).as("seed %d", seed).isEqualTo(last.id());
+            }
+        }
+        assertThat(List.of(handovers, grown)).allMatch(count -> count >= 10);
+    }
+
+    /** Its profile lost members, and it has another ID than before that. */
+    private static boolean hasChangedHands(List<@Nullable ProfileView> states) {
+        ProfileView last = states.getLast();
+        return IntStream.range(1, states.size())
+                .filter(i -> exceeds(states.get(i - 1), states.get(i)))
+                .anyMatch(
+                        i -> last == null || !last.id().equals(states.get(i - 1).id()));
+    }
+
+    private static boolean exceeds(@Nullable ProfileView one, @Nullable ProfileView other) {
+        return (one == null ? 0 : one.size()) > (other == null ? 0 : other.size());
+    }
+
+    private static String[] twoOf(List<String> all, Random random) {
+        return random.ints(0, all.size()).distinct().limit(2).mapToObj(all::get).toArray(String[]::new);
+    }
+
+    private static void assertNoId(JsonNode result) {
+        assertThat(result.get("status").textValue()).isEqualTo("applied");
+        assertThat(result.get("profile_id").isNull()).as("%s", result).isTrue();
+    }
+
+    /** Holds the link's lookup back until the others are done. */
+    @SuppressWarnings("unchecked")
+    private JsonNode stamp(String link, Runnable others) {
+        var asked = new CompletableFuture<Boolean>();
+        var released = new CompletableFuture<Boolean>();
+        node.answer("resolve", given -> {
+            asked.complete(true);
+            return released.thenComposeAsync(
+                    _ -> simulate(
+                            () -> service.resolve(tenant, (List<Identifier>) given[1], false, IdentityService.LATEST)),
+                    node.loop);
+        });
+        var reply = CompletableFuture.supplyAsync(
+                () -> client.post("/v1/tenants/t/events?profiles=true", "[" + link + "]")
+                        .ok(),
+                Thread::startVirtualThread);
+        CompletableFuture.anyOf(asked, reply).join();
+        others.run();
+        released.complete(true);
+        return reply.join().at("/results/0");
+    }
+
+    private void send(String... events) {
+        client.post("/v1/tenants/t/events", "[" + String.join(",", events) + "]")
+                .ok();
+    }
+
+    private String link(String... identifiers) {
+        return op("link", identifiers);
+    }
+
+    /** An hour apart, so that an erasure keeps no later link out. */
+    private String op(String op, String... identifiers) {
+        long ts = time.addAndGet(3_600_000);
+        return "{op:'%s', id:'e%d', ts:%d, identifiers:['%s']}".formatted(op, ts, ts, String.join("','", identifiers));
+    }
+
+    private @Nullable ProfileView profileOf(String identifier) {
+        return simulate(() ->
+                        service.resolve(tenant, List.of(Identifier.of(identifier)), false, IdentityService.LATEST))
+                .join()
+                .profiles()
+                .getFirst();
+    }
+
+    private synchronized <T> CompletableFuture<T> simulate(Supplier<CompletableFuture<T>> call) {
+        return completedFuture(cluster.world.await(call.get(), 10_000));
+    }
+}
