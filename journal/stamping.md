@@ -26,8 +26,8 @@ A refused record stops the source. As a dead letter it would be a gap in the out
 
 **A stamp that came with the record** is dropped, although other headers are unchanged. An erased person's record would otherwise keep somebody's ID.
 
-Designing this found [a wrong answer](bugs/erased-link-gets-next-holders-id.md). One limit stays: the ID is read shortly after the write, and not at its position. If an identifier
-passes to somebody else within that moment, the record has the new holder's ID.
+Designing this found [a wrong answer](bugs/erased-link-gets-next-holders-id.md). The ID is read shortly after the write, and not at its position. If the identifier
+may have passed to somebody else within that moment, the record has no ID. The measurements below are from before that check.
 
 ## Measurements
 
