@@ -7,5 +7,5 @@
 - **Fix,** from level 3: a loop numbers each tenant's lookups, and reports the range that it does not know to be counted. The home keeps where each loop's last range ended (`CountedLookups`), in the state that moves with it. The leader answers at once with what that state has, so it holds no call and may lose its sums at any time.
 - **Why not one number for each report:** a loop could then have only one under way, and a lookup would wait up to 13 seconds in place of 8.
 - **Cost:** 16 bytes at the home for each loop that has served the tenant, and about 18 in the log for each that has in the last 5 seconds. A burst is reported about three times before the answer covers it.
-- **What remains:** a node that stops loses what it had not got counted. A report of its former process that arrives after the new one's could count twice.
+- **What remains:** a node that stops loses what it had not got counted. A report of its former process that arrives after the new one's could count twice, [until reports expired](dead-process-counts-lookups-twice.md).
 - **Tests:** `QuotaTest.lookupsOutlastANetworkCut` and `eachLookupCountsOnceThroughFaults`.

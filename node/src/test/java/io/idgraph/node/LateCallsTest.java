@@ -106,6 +106,32 @@ class LateCallsTest {
         assertThat(cluster.log(leader, tenant, 1, 10)).hasSize(1);
     }
 
+    @Test
+    void lookupsThatADeadProcessReportsLateCountOnce() {
+        create(1);
+        cluster.node(gateway).metering().lookupCounter(tenant).accept(200);
+        cluster.world.runFor(4_000);
+        cluster.world.network().setFilter(sent -> {
+            boolean isHeld = new SentCall(sent).isRequestFor(Method.REPORT_LOOKUP_RANGES);
+            cluster.world.network().setConditions(isHeld ? HOLDING : NetworkConditions.HEALTHY);
+            return true;
+        });
+        cluster.world.runFor(3_000);
+        cluster.world.machine(gateway).kill();
+        // A handshake would end the old connection, so the next process reaches the leader only by a detour.
+        cluster.world
+                .network()
+                .setFilter(sent -> !sent.from().equals(gateway) || !sent.to().equals(leader));
+        cluster.world.network().setConditions(NetworkConditions.HEALTHY);
+        cluster.startStopped();
+
+        cluster.node(gateway).metering().lookupCounter(tenant).accept(50);
+        cluster.world.runFor(40_000);
+
+        var usage = cluster.call(leader, _ -> cluster.node(leader).metering().usage(() -> TestCluster.CALL_MILLIS));
+        assertThat(usage.byName(List.of(tenant)).get("t").lookups()).isEqualTo(250);
+    }
+
     private void create(int partitions) {
         tenant = cluster.put("t", partitions);
         cluster.world.runFor(5_000);

@@ -104,10 +104,12 @@ public enum Method {
     COUNT_SLICE,
     DELIVER_WRITE_SET_AT_TICK;
 
-    /** Whether it may carry a client's change, which must not be made after that client has given up and gone on. */
+    /** Whether it may carry a change that must not be made after its sender has given up and gone on. */
     boolean expires() {
         return switch (this) {
             case WRITE_EVENTS, CHANGE_POLICY, END_HOME, CONTROL_CHANGE, RELAY -> true;
+            // A home forgets a process's numbers once its successor has reported, and would count them again.
+            case REPORT_LOOKUP_RANGES -> true;
             default -> false;
         };
     }
