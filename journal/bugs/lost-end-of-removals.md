@@ -19,8 +19,15 @@ These were reasoned through, and not built.
 
 **Cost.** About 15 bytes in the extent for each tenant that has ever had removals, and one more write of it after a survey in which they grew.
 
-**Left.** The extent follows the removals by one survey, and a loss that takes it too shows only as a lost extent. Folders from before level 3 have no such position. A restore with a whole log
-does not look, so it misses a lost last object of removals whose erasure the log had yet to get. A record that adds only removals sorts at random beside the one that it replaces, so until that one is
+**Left.** The extent follows the removals by one survey, and a loss that takes it too shows only as a lost extent. Folders from before level 3 have no such position. A record that adds only removals sorts at random beside the one that it replaces, so until that one is
 deleted a reader may take it.
 
 **Test.** `LostEndOfRemovalsTest`. Three of its five cases fail without the fix, and the other two guard against asking for too much.
+
+## With a whole log
+
+At first a restore looked only if its log had a flaw. But removals are archived beside the log, and can be ahead of it: by seconds as a rule, and for longer if the log's writes fail. The loss of that one
+object then brought the person back in silence. So did its loss from a later folder that had no snapshot yet, whose log a restore cannot use.
+
+A restore now also looks if the extent's position is past the log's end, or if the log is an earlier folder's. Looking always would be one line shorter, but each tenant would fetch an extent that lists
+all tenants. The log's reader has it already. The two tests `norWhen...` fail without this.

@@ -2,6 +2,7 @@ package io.idgraph.node;
 
 import static io.idgraph.node.ArchiveScenes.ALL;
 import static io.idgraph.node.ArchiveScenes.add;
+import static io.idgraph.node.ArchiveScenes.backups;
 import static io.idgraph.node.ArchiveScenes.erase;
 import static io.idgraph.node.ArchiveScenes.objects;
 import static io.idgraph.node.ArchiveScenes.served;
@@ -12,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.api.RestoreRequest;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +62,33 @@ class LostEndOfRemovalsTest {
                         .losses())
                 .anyMatch(loss -> loss.contains("removals"));
         assertThat(served(target, "shop", "ada", "bob", "eve")).containsExactly("bob", "eve");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norWhenTheLogIsWholeButHasYetToGetTheErasure(boolean goesBack) {
+        older = source.store().names();
+        source.store().refuse(name -> name.contains("/log/"));
+        erase(source, "shop", "eve");
+        RestoreFixture target = source.elsewhere();
+        loseNewest(target, "/removals/");
+
+        assertThat(target.failureOf(withYes(goesBack ? shopAt(early) : ALL)))
+                .contains("removals", "--accept-lost-erasures");
+    }
+
+    @Test
+    void norWhenALaterFolderHasNoSnapshotYet() {
+        source.store().refuse(name -> name.contains("/tenants/"));
+        backups(source, service -> service.turnOff(TimeLimit.NONE));
+        backups(source, service -> service.set(RestoreFixture.URL, OptionalLong.empty(), TimeLimit.NONE));
+        source.cluster.world.runFor(ARCHIVING_MILLIS);
+        older = source.store().names();
+        erase(source, "shop", "eve");
+        RestoreFixture target = source.elsewhere();
+        loseNewest(target, "/removals/");
+
+        assertThat(target.failureOf(withYes(ALL))).contains("lacks its removals", "--accept-lost-erasures");
     }
 
     @Test

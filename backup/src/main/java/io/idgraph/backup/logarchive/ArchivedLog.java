@@ -116,7 +116,8 @@ public final class ArchivedLog {
                             hole.millis() >= lastHeardAt && hole.mayFollow().test(tenant.start))
                     .min(Comparator.comparingLong(Hole::millis))
                     .map(hole -> run.endedBy(hole.cause()))
-                    .orElse(run);
+                    .orElse(run)
+                    .withRemovalsTo(recorded.removals().getOrDefault(lineage, 0L));
         });
     }
 

@@ -21,8 +21,14 @@ public final class ArchivedRun implements LogSource {
     private final List<Leg> legs;
     private final long highest;
     private final @Nullable String flaw;
+    private final long lastRemoval;
 
     ArchivedRun(long start, List<Leg> legs, long highest, @Nullable String flaw) {
+        this(start, legs, highest, flaw, 0);
+    }
+
+    private ArchivedRun(long start, List<Leg> legs, long highest, @Nullable String flaw, long lastRemoval) {
+        this.lastRemoval = lastRemoval;
         this.start = start;
         this.legs = legs;
         this.highest = highest;
@@ -88,8 +94,18 @@ public final class ArchivedRun implements LogSource {
         return legs.isEmpty() ? 0 : legs.getLast().piece().millis();
     }
 
+    /** Removals are archived beside the log, and so can be ahead of it even if it has no flaw. */
+    public boolean mayLackRemovals() {
+        return flaw != null || lastRemoval > end();
+    }
+
+    /** @param position that of the tenant's newest removals, by the folder's extent */
+    ArchivedRun withRemovalsTo(long position) {
+        return new ArchivedRun(start, legs, highest, flaw, position);
+    }
+
     public ArchivedRun endedBy(String damage) {
-        return new ArchivedRun(start, legs, highest, flaw == null ? damage : flaw + "; " + damage);
+        return new ArchivedRun(start, legs, highest, flaw == null ? damage : flaw + "; " + damage, lastRemoval);
     }
 
     /** The part before an entry that cannot be replayed. */
@@ -98,7 +114,7 @@ public final class ArchivedRun implements LogSource {
         if (position > (kept.isEmpty() ? start : kept.getLast().through())) {
             kept.add(new Leg(legs.get(kept.size()).piece(), position));
         }
-        return new ArchivedRun(start, kept, highest, flaw).endedBy(reason);
+        return new ArchivedRun(start, kept, highest, flaw, lastRemoval).endedBy(reason);
     }
 
     private int firstLegPast(long position) {

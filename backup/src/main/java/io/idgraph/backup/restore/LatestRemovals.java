@@ -38,11 +38,11 @@ record LatestRemovals(
             return completedFuture(List.of());
         }
         if (isUnbroken && position >= run.end()) {
-            return noteLossPast(run).thenApply(_ -> List.of());
+            return noteLossPast(run, origin).thenApply(_ -> List.of());
         }
         return patience.with(archived()::completeThrough).thenCompose(complete -> {
             long after = Math.max(position, complete);
-            return isUnbroken ? noteLossPast(run).thenCompose(_ -> along(run, after)) : alongOwnLog(after);
+            return isUnbroken ? noteLossPast(run, origin).thenCompose(_ -> along(run, after)) : alongOwnLog(after);
         });
     }
 
@@ -51,11 +51,12 @@ record LatestRemovals(
         return new ArchivedBars(origin.search().archive(), latest.cluster(), latest.lineage());
     }
 
-    /** Whatever took the end of the log may have taken that of the removals too. */
-    private CompletableFuture<Void> noteLossPast(ArchivedRun run) {
-        return run.flaw() == null
-                ? completedFuture(null)
-                : patience.with(() -> archived().lostEndAfter(run.end())).thenAccept(loss -> loss.ifPresent(onLoss));
+    /** The archive may have lost the end of the removals. A run in an earlier folder says nothing of them. */
+    private CompletableFuture<Void> noteLossPast(ArchivedRun run, Origin from) {
+        return run.mayLackRemovals()
+                        || !from.base().folder().equals(origin.latest().folder())
+                ? patience.with(() -> archived().lostEndAfter(run.end())).thenAccept(loss -> loss.ifPresent(onLoss))
+                : completedFuture(null);
     }
 
     private CompletableFuture<List<Tombstones>> along(ArchivedRun run, long after) {
@@ -76,7 +77,7 @@ record LatestRemovals(
                 .newest()
                 .thenCompose(newest -> newest.withOwnLog(
                         tools,
-                        run -> noteLossPast(run)
+                        run -> noteLossPast(run, newest)
                                 .thenCompose(_ -> run.end() > after
                                         ? read(newest, run, after)
                                         : completedFuture(List.<Tombstones>of()))));
