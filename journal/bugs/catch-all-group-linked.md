@@ -14,7 +14,10 @@
   a name is one of the words, alone or with a suffix that at most 10 names of the table give that word; or it has rare characters, which at most 10 names and a hundredth of the numbered IDs have.
   A numbered name needs two of those, since one comes by chance. A day is never an ID. So a lone `anon-17`, which a test had demanded to be an ID, is now refused, and eleven such names are IDs.
   A test with 600 tables of random IDs then refused `xxx_Wlg_yl5F`, so only a number may follow a word of three letters.
+- **True IDs were refused.** [The release's review](../review-0.6.0-release.md) found that the rare characters also condemned a small second kind of ID: 5 UUIDs among counters, 40 emails among UUIDs,
+  or `DE-89` among `US-` numbers. The message's remedy, a prefix, left those characters as rare as before. Such a name is now believed if it is an email, two letters and a number,
+  or changes four times between letters, digits and capitals. The message says to import the groups by themselves, where they are no longer rare. A UUID of one repeated digit is now a sentinel.
 - **Rejected:** any name without a digit would refuse one in 2,500 hexadecimal IDs of eight characters, and all user names. Adding the words to the cluster's fillers would change what links keep, which needs an edition.
   Refusing every group with two emails would lose those of honest people, which the report lists as `split`.
 - **Left:** a catch-all with an ordinary ID and within all limits looks like a person, and is believed. So are more than ten that share a word, which look like visitors' IDs.
-- **Tests:** `GroupedRowsTest.aGroupBeyondALimitIsNotLinked`, `aCatchAllIsNotLinkedHoweverSmall`, `anyWordAmongNumberedGroupsIsACatchAll`, `aFewNumberedCatchAllsAreNotLinkedButManySuchNamesAreIds`, `aDayIsACatchAll`, `soIsANumberedNameThatIsSpelledUnlikeTheOthers`, `noRandomIdIsTakenForACatchAll`, and `MoveInTest.groupsThatCannotBeOnePersonAreLeftOut`.
+- **Tests:** `GroupedRowsTest.aGroupBeyondALimitIsNotLinked`, `aCatchAllIsNotLinkedHoweverSmall`, `anyWordAmongNumberedGroupsIsACatchAll`, `aFewNumberedCatchAllsAreNotLinkedButManySuchNamesAreIds`, `aDayIsACatchAll`, `soIsANumberedNameThatIsSpelledUnlikeTheOthers`, `noRandomIdIsTakenForACatchAll`, `aLoneIdOfAnotherKindIsNoCatchAll`, `soIsAUuidOfOneDigit`, and `MoveInTest.groupsThatCannotBeOnePersonAreLeftOut`.

@@ -21,6 +21,11 @@ final class CatchAllNames {
     /** A character is rare if the table has this many numbered IDs for each name that has it. */
     private static final int RARITY = 100;
 
+    /** A name that changes this often between letters and digits, or to a capital, was made by a machine. */
+    private static final int CHANGES_OF_RANDOM = 4;
+
+    private static final Pattern ADDRESS_OR_CODED_NUMBER = Pattern.compile(".+@.+\\..+|\\p{L}{2}[-_]?\\d+");
+
     private static final String HOLDER = "(?:profile|person|people|user|customer|visitor|contact|identity|identities"
             + "|identifier|id|group|cluster|bucket|record|traffic|cookie|device)s?";
 
@@ -47,9 +52,11 @@ final class CatchAllNames {
 
     private static final Pattern NO_LETTER = Pattern.compile("\\P{L}");
 
-    /** Negative numbers, nines and days. A shorter row of nines is an ID that a counter reaches. */
-    private static final Pattern SENTINEL = Pattern.compile("-(?:\\d|9+)|9{8,}"
-            + "|\\d{4}([-/])[01]\\d\\1[0-3]\\d(?:[T ]00:00(?::00(?:\\.0+)?)?(?:Z| ?UTC|\\+00(?::?00)?)?)?");
+    /** Negative numbers, nines, UUIDs of one digit, and days. A shorter row of nines is an ID that a counter reaches. */
+    private static final Pattern SENTINEL = Pattern.compile(
+            "-(?:\\d|9+)|9{8,}"
+                    + "|(?<digit>\\d)(?:-?\\k<digit>){31}"
+                    + "|\\d{4}(?<dash>[-/])[01]\\d\\k<dash>[0-3]\\d(?:[T ]00:00(?::00(?:\\.0+)?)?(?:Z| ?UTC|\\+00(?::?00)?)?)?");
 
     private final Set<String> numbered = new HashSet<>();
     private final Set<String> unnumbered = new HashSet<>();
@@ -81,7 +88,7 @@ final class CatchAllNames {
 
     /** Once all names have been noted. */
     boolean include(String name) {
-        if (standsOut(name)) {
+        if (standsOut(name) && !isOtherKindOfId(name)) {
             return true;
         }
         if (!hasDigit(name)) {
@@ -107,6 +114,22 @@ final class CatchAllNames {
             }
         }
         return rare > (hasDigit(name) ? 1 : 0);
+    }
+
+    /** A table may have only a few IDs of some kind, such as UUIDs among numbers, or those of a small country. */
+    private static boolean isOtherKindOfId(String name) {
+        int changes = 0;
+        for (int i = 1; i < name.length(); i++) {
+            char before = name.charAt(i - 1);
+            char c = name.charAt(i);
+            if ((Character.isDigit(before) && Character.isLetter(c))
+                    || (Character.isLetter(before) && Character.isDigit(c))
+                    || (Character.isLowerCase(before) && Character.isUpperCase(c))) {
+                changes++;
+            }
+        }
+        return changes >= CHANGES_OF_RANDOM
+                || ADDRESS_OR_CODED_NUMBER.matcher(name).matches();
     }
 
     /** The first two characters spare most IDs the pattern. */

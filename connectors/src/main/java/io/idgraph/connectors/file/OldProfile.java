@@ -97,7 +97,7 @@ final class OldProfile {
     /** The rules would hold a stranger's second email, but give her cookies to the first. So such a group is not linked at all. */
     private @Nullable String signOfSeveralPeople() {
         if (isCatchAll) {
-            return "is named like a catch-all for strangers (if that is a true ID, give the column's values a prefix such as p1-)";
+            return "is named like a catch-all for strangers (if that is a true ID, import such groups by themselves, if need be with a prefix such as p1-)";
         }
         if (isTooLarge()) {
             return "has over " + terms.sizeMax() + " identifiers";

@@ -153,6 +153,29 @@ class GroupedRowsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"11111111-1111-1111-1111-111111111111", "99999999-9999-9999-9999-999999999999"})
+    void soIsAUuidOfOneDigit(String name) throws IOException {
+        assertThat(read(List.of(name + ",email,a@x.org", name + ",cookie,c"))).containsExactly("2 several_people");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "4ce7814e-5929-49e2-9537-4be878f235e6",
+                "WTuqnuKTztvJRkXhUSd",
+                "0035g000008MDxxAAG",
+                "windowslive|906ef83c210f87a3",
+                "susan.miller@gmx.de",
+                "DE-89"
+            })
+    void aLoneIdOfAnotherKindIsNoCatchAll(String name) throws IOException {
+        List<String> rows = new ArrayList<>(List.of(name + ",email,a@x.org", name + ",cookie,c"));
+        IntStream.rangeClosed(1, 1000).forEach(i -> rows.add("%d,login,u%d".formatted(i, i)));
+
+        assertThat(read(rows)).hasSize(1001).contains("email:a@x.org cookie:c");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "0123456789",
