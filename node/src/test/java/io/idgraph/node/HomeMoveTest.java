@@ -7,6 +7,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Levels;
+import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
@@ -145,7 +146,13 @@ class HomeMoveTest {
 
     private void assertArrivedWhole() {
         cluster.world.runFor(3_000);
-        assertThat(cluster.administration(leader).cachedTenant("t").home()).isEqualTo(successor);
+        // The directory hears of it only with the next report of loads.
+        for (String node : List.of("n0", "n1", "n2")) {
+            assertThat(cluster.node(node).loads())
+                    .filteredOn(shard -> shard.tenants().stream().anyMatch(part -> part.homeMoves() >= 0))
+                    .extracting(ShardLoad::shard)
+                    .containsExactly(successor);
+        }
         assertThat(profiles()).usingRecursiveComparison().isEqualTo(profilesBefore);
     }
 
