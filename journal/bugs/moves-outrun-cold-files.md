@@ -7,4 +7,4 @@ On real nodes, about 110 MB were copied in time. On simulated time, with the cop
 The leader of a shard with cold files now promotes a learner only once it says that it has copied them. It does not wait if a voter has failed, since acknowledged events matter more, nor for over 30 minutes.
 Keeping the files on the old node would not do, since a decommissioned node is stopped as soon as it holds no replica.
 
-The limit after which a move is listed as `stalled_move` does not yet count cold files.
+A move [gets more time](../stalls.md#a-move-that-copies-cold-history) for as long as that copy advances.

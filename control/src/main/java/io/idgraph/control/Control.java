@@ -244,6 +244,11 @@ public final class Control {
         heartbeats.reportAudit(holdsAny);
     }
 
+    /** The shards whose cold history is arriving at this loop. Their moves are given the time for it. */
+    public void reportColdCopies(Supplier<List<Integer>> shards) {
+        heartbeats.reportColdCopies(shards);
+    }
+
     /** This node's own. */
     public List<Problem> problems() {
         return problems.all();

@@ -186,6 +186,7 @@ public final class Node {
         new FloorReads(shards).serve(calls);
         var cold = new ColdStore(platform, calls, replicas, shards, siblings, settings.shards(), control.directory());
         cold.start();
+        control.reportColdCopies(cold::shardsBeingCopied);
         new HistoryReads(shards, meter, cold).serve(calls);
         new ChangeSurveys(loop, shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);

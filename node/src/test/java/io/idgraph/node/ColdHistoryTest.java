@@ -110,6 +110,39 @@ class ColdHistoryTest {
     }
 
     @Test
+    void aMoveWhoseCopyIsSlowButAdvancesIsNotCalledOff() {
+        growWithCopiesStalled();
+        cluster.world.network().setFilter(_ -> true);
+        cluster.world.network().holdUp(sent -> new SentCall(sent).isRequestFor(Method.READ_COLD_FILE) ? 2_000 : 0);
+        cluster.world.runFor(600_000);
+        List<String> wanted = wishOneMove();
+        long began = cluster.world.millis();
+
+        for (int second = 0; second < 600 && !replicas().equals(wanted); second++) {
+            cluster.world.runFor(1_000);
+            assertThat(isStalled()).isFalse();
+        }
+
+        assertThat(replicas()).isEqualTo(wanted);
+        assertThat(cluster.world.millis() - began).isGreaterThan(60_000);
+        assertKeptWholeAfter(shop, 0);
+    }
+
+    @Test
+    void aMoveWhoseCopyKeepsFailingIsStillNoticed() {
+        growWithCopiesStalled();
+        wishOneMove();
+
+        cluster.world.runFor(45_000);
+        boolean isListed = false;
+        for (int second = 0; second < 45 && !isListed; second++) {
+            cluster.world.runFor(1_000);
+            isListed = isStalled();
+        }
+        assertThat(isListed).isTrue();
+    }
+
+    @Test
     void theReplacementOfADeadVoterWaitsForNoCopy() {
         growWithCopiesStalled();
         cluster.world.machine("n2").kill();
@@ -251,6 +284,30 @@ class ColdHistoryTest {
             cluster.start(node);
         }
         cluster.world.runFor(10_000);
+    }
+
+    private List<String> wishOneMove() {
+        List<String> before = replicas();
+        Stream<String> target = GrownClusterFixture.NEWCOMERS.reversed().stream()
+                .filter(node -> !before.contains(node))
+                .limit(1);
+        List<String> wanted =
+                Stream.concat(before.stream().skip(1), target).sorted().toList();
+        cluster.wish(new ReplicasWanted(shop.home(), wanted));
+        return wanted;
+    }
+
+    private List<String> replicas() {
+        return cluster.administration("n1").cachedCluster().shards().stream()
+                .filter(shard -> shard.id() == shop.home())
+                .findFirst()
+                .orElseThrow()
+                .replicas();
+    }
+
+    private boolean isStalled() {
+        var view = cluster.world.await(cluster.administration("n1").cluster(), TestCluster.CALL_MILLIS);
+        return view.problems().toString().contains("stalled_move");
     }
 
     private void wishFor(int seconds, List<String> nodes) {

@@ -37,8 +37,13 @@ final class ColdCopy {
     private final Set<String> copied = new HashSet<>();
     private final Map<String, Long> failedUntil = new HashMap<>();
     private final Deque<Listed> unread = new ArrayDeque<>();
+
+    /** By member. Going over the same files again after a failure is no advance. */
+    private final Map<String, Integer> fewestUnread = new HashMap<>();
+
     private String source = "";
     private long pauseMillis = 500;
+    private long advancedAt = Long.MIN_VALUE;
 
     /** A file of another node. */
     record Listed(long number, int indexBytes) {
@@ -76,6 +81,11 @@ final class ColdCopy {
         return !isSettled() && loop.millis() - begunAt < MOVE_WAIT_MILLIS_MAX;
     }
 
+    /** Whether a move waits for it, and not in vain. */
+    boolean advancesMove() {
+        return advancedAt >= loop.millis() - CALL_MILLIS && holdsUpMove();
+    }
+
     /** Lists a member's files or copies one. Null if there is nothing to do now. */
     @Nullable
     CompletableFuture<?> step() {
@@ -93,7 +103,13 @@ final class ColdCopy {
                 unread.clear();
                 failedUntil.put(source, loop.millis() + pauseMillis);
                 pauseMillis = Math.min(PAUSE_MILLIS_MAX, 2 * pauseMillis);
-            } else if (unread.isEmpty()) {
+                return true;
+            }
+            if (unread.size() < fewestUnread.getOrDefault(source, Integer.MAX_VALUE)) {
+                fewestUnread.put(source, unread.size());
+                advancedAt = loop.millis();
+            }
+            if (unread.isEmpty()) {
                 copied.add(source);
             }
             return true;

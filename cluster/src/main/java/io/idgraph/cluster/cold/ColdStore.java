@@ -108,6 +108,17 @@ public final class ColdStore {
         });
     }
 
+    /** The shards whose files have just been arriving here, in order. */
+    public List<Integer> shardsBeingCopied() {
+        return shards.all().stream()
+                .filter(shard -> Feed.keptCold().stream()
+                        .map(feed -> copies.get(new Key(shard.id(), feed)))
+                        .anyMatch(copy -> copy != null && copy.isFor(shard) && copy.advancesMove()))
+                .map(Shard::id)
+                .sorted()
+                .toList();
+    }
+
     /** The earliest position after which the replica has all of the tenant's records. */
     public long start(Shard shard, Feed feed, int tenant) {
         ColdHistory history = histories.get(new Key(shard.id(), feed));

@@ -40,6 +40,9 @@ public enum Feature {
     /** A heartbeat says for how long its loop has been starved, so that a new control leader knows. */
     STARVED_TIME(Levels.THIRD),
 
+    /** A heartbeat lists the shards whose cold history is arriving, so that their moves are not called off. */
+    COLD_COPY_REPORTS(Levels.THIRD),
+
     /** A checkpoint's frames are sent ahead of the requests for them, so a copy is not bound by round trips. */
     FRAMES_AHEAD(Levels.THIRD),
 

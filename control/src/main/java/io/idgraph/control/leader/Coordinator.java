@@ -187,6 +187,7 @@ public final class Coordinator {
             hurry();
         }
         String node = report.info().id();
+        report.coldCopies().forEach(shard -> moves.noteColdCopy(shard, node, loop.millis()));
         if (isInStep
                 && copyVersion > catalog.retiredAt(node)
                 && catalog.unconfirmedLeavers().contains(node)

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param startedAfterRetirement whether this process has only ever found its ID retired
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
  * @param holdsAudit whether it has audit entries that it has not handed on. Since level 3
+ * @param coldCopies the shards whose cold history is arriving at it. Since level 3
  * @param controlGeneration the control group's, as the node's copy of the catalog has it
  *
  * @param load sent only now and then
@@ -28,6 +29,7 @@ public record Report(
         long activeAtStart,
         boolean startedAfterRetirement,
         boolean holdsAudit,
+        List<Integer> coldCopies,
         boolean healthy,
         List<Lead> leads,
         List<Problem> problems,
@@ -39,6 +41,9 @@ public record Report(
 
     /** Comes before a boolean, which cannot have this value. */
     private static final int HOLDS_AUDIT = 2;
+
+    /** Likewise, and a list follows. */
+    private static final int HAS_COLD_COPIES = 3;
 
     /** The kind for which the control leader moves no tenant to a shard that has two such nodes. */
     public static final String DISK_LOW = "disk_low";
@@ -77,6 +82,7 @@ public record Report(
                 in.varint(),
                 in.bool(),
                 in.skipIf(HOLDS_AUDIT),
+                in.skipIf(HAS_COLD_COPIES) ? in.list(ByteReader::smallVarint) : List.of(),
                 in.bool(),
                 in.list(lead -> new Lead(
                         lead.smallVarint(),
@@ -95,7 +101,13 @@ public record Report(
         out.bool(incarnation.isPresent());
         incarnation.ifPresent(out::i64);
         out.varint(activeAtStart).bool(startedAfterRetirement);
-        (holdsAudit ? out.u8(HOLDS_AUDIT) : out).bool(healthy);
+        if (holdsAudit) {
+            out.u8(HOLDS_AUDIT);
+        }
+        if (!coldCopies.isEmpty()) {
+            out.u8(HAS_COLD_COPIES).list(coldCopies, (shard, item) -> item.varint(shard));
+        }
+        out.bool(healthy);
         out.list(
                 leads,
                 (lead, item) -> item.varint(lead.group())
@@ -114,6 +126,7 @@ public record Report(
                 activeAtStart,
                 startedAfterRetirement,
                 holdsAudit,
+                coldCopies,
                 healthy,
                 leads,
                 problems,

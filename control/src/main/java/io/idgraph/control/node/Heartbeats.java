@@ -13,9 +13,11 @@ import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ public final class Heartbeats {
     private final LoadMeter meter;
     private final PeerNews news;
     private BooleanSupplier holdsAudit = () -> false;
+    private Supplier<List<Integer>> coldCopies = List::of;
     private BooleanSupplier steady = () -> false;
     private boolean joined;
     private volatile boolean up;
@@ -73,6 +76,10 @@ public final class Heartbeats {
 
     public void reportAudit(BooleanSupplier source) {
         holdsAudit = source;
+    }
+
+    public void reportColdCopies(Supplier<List<Integer>> source) {
+        coldCopies = source;
     }
 
     public void start(LocalReplicas replicas, BooleanSupplier isSteady) {
@@ -138,6 +145,7 @@ public final class Heartbeats {
                 // A cluster's first shards go to nodes that are up, and no node is steady before there are shards.
                 steady.getAsBoolean() || catalog.openShards().size() < Sizing.SHARDS_MIN,
                 holdsAudit.getAsBoolean(),
+                Feature.COLD_COPY_REPORTS.isOnAt(catalog.level()) ? coldCopies.get() : List.of(),
                 this::isKnownToBeLed,
                 problems.reported());
         up = joined && report.healthy();

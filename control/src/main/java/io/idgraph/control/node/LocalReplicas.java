@@ -62,7 +62,8 @@ public final class LocalReplicas {
     }
 
     /** @param steady whether the node has caught up since its start, and is not about to stop */
-    Report report(boolean steady, boolean holdsAudit, IntPredicate isLed, List<Problem> problems) {
+    Report report(
+            boolean steady, boolean holdsAudit, List<Integer> coldCopies, IntPredicate isLed, List<Problem> problems) {
         Member member = replicas.self();
         // A replica that is to leave counts too, since it is one of the three until its successor has the data.
         boolean complete = copy.ownGroups().stream().allMatch(shard -> !shard.open() || isCaughtUp(shard.id(), isLed));
@@ -72,6 +73,7 @@ public final class LocalReplicas {
                 copy.activeAtStart(),
                 copy.startedAfterRetirement(),
                 holdsAudit,
+                coldCopies,
                 steady
                         && member != null
                         && complete

@@ -23,6 +23,9 @@ public final class MoveWatch {
     private static final int TURNS = 4;
     private static final long SHUNNED_MILLIS = 60_000;
 
+    /** As long as a promotion waits for a copy of cold history. */
+    private static final long COLD_COPY_MILLIS_MAX = 1_800_000;
+
     /** Or the balancer would soon give a slow node back what was taken from it. */
     private static final long LAGGARD_SHUNNED_MILLIS = 1_800_000;
 
@@ -34,6 +37,9 @@ public final class MoveWatch {
 
     private final Map<Integer, Move> moves = new TreeMap<>();
     private final Map<String, Long> shunnedUntil = new HashMap<>();
+
+    /** When each was last said to advance. */
+    private final Map<ColdCopy, Long> coldCopies = new HashMap<>();
 
     /** By shard, when this node heard that its present move was ordered, whoever led. */
     private final Map<Integer, Long> orderedAt = new HashMap<>();
@@ -55,8 +61,11 @@ public final class MoveWatch {
         public static final Delays NONE = new Delays(Set.of(), Set.of(), Set.of(), Set.of());
     }
 
+    private record ColdCopy(int shard, String node) {}
+
     /** To be called regularly. */
     public Delays look(Catalog catalog, Observations seen, long now) {
+        coldCopies.values().removeIf(heardAt -> now - heardAt > PATIENCE_MILLIS);
         Set<Integer> overdue = new HashSet<>();
         Set<Integer> hopeless = new HashSet<>();
         Set<Integer> leaderless = new HashSet<>();
@@ -85,6 +94,11 @@ public final class MoveWatch {
 
     public void noteOrder(int shard, long now) {
         orderedAt.put(shard, now);
+    }
+
+    /** The shard's size leaves its cold history out, so a move gets more time for as long as that keeps arriving. */
+    public void noteColdCopy(int shard, String node, long now) {
+        coldCopies.put(new ColdCopy(shard, node), now);
     }
 
     /** For this node's next term as the control leader. Only the shards' times carry over. */
@@ -125,6 +139,7 @@ public final class MoveWatch {
         private long ledAt;
         private long inheritedMillis;
         private long ledMillis;
+        private long excusedThroughMillis;
         private long unwellMillis;
         private int turns;
         private boolean hopeless;
@@ -157,7 +172,10 @@ public final class MoveWatch {
             boolean isUnwell = targets().stream().anyMatch(node -> seen.healthOf(node) == Health.RECOVERING);
             unwellMillis = isUnwell ? unwellMillis + passed : 0;
             long allowedMillis = (PATIENCE_MILLIS + seen.bytesOf(shard.id()) / BYTES_PER_MILLI_MIN) << failures;
-            long lateMillis = ledMillis - Math.max(0, allowedMillis - inheritedMillis);
+            if (awaitsColdCopy(seen) && inheritedMillis + ledMillis < allowedMillis + COLD_COPY_MILLIS_MAX) {
+                excusedThroughMillis = ledMillis + TURN_MILLIS;
+            }
+            long lateMillis = ledMillis - Math.max(excusedThroughMillis, allowedMillis - inheritedMillis);
             hopeless |= unwellMillis > UNWELL_MILLIS_MAX << failures || lateMillis >= TURNS * TURN_MILLIS;
             if (!hopeless && lateMillis >= turns * TURN_MILLIS) {
                 nextLeader = nextLeader(seen, lead.node());
@@ -167,6 +185,14 @@ public final class MoveWatch {
                 nextLeader =
                         shard.wanted().contains(lead.node()) ? nextControlLeader(lead.node()) : successorOfLeaver(seen);
             }
+        }
+
+        /** A shard that has lost a replica does not wait for one, so something else is holding it up. */
+        private boolean awaitsColdCopy(Observations seen) {
+            return targets().stream().anyMatch(node -> coldCopies.containsKey(new ColdCopy(shard.id(), node)))
+                    && shard.replicas().stream()
+                            .map(seen::healthOf)
+                            .noneMatch(health -> health == Health.DOWN || health == Health.GONE);
         }
 
         /**

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The links between machines, and their faults. */
@@ -16,6 +17,7 @@ public final class SimulatedNetwork {
     private final Map<Route, Link> links = new HashMap<>();
     private final Map<Route, Cable> cables = new HashMap<>();
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
+    private ToIntFunction<Message> holdUp = _ -> 0;
     private Predicate<Message> filter = message -> true;
     private Consumer<PeerScreen.Objection> objectionWatch = _ -> {};
     private Consumer<Message> deliveryWatch = _ -> {};
@@ -35,6 +37,11 @@ public final class SimulatedNetwork {
     /** Sees every message as it is sent, and drops those it answers false for. */
     public void setFilter(Predicate<Message> filter) {
         this.filter = filter;
+    }
+
+    /** A message for which this is above zero takes that many milliseconds, and others pass it. */
+    public void holdUp(ToIntFunction<Message> millis) {
+        holdUp = millis;
     }
 
     /** Sees each message that passes the receiver's screen while its sender is still in the same session. */
@@ -126,7 +133,10 @@ public final class SimulatedNetwork {
             return;
         }
         Flight flight = new Flight(link, message, from);
-        if (world.chance(conditions.straggle())) {
+        int heldMillis = holdUp.applyAsInt(message);
+        if (heldMillis > 0) {
+            world.schedule(heldMillis, flight::land);
+        } else if (world.chance(conditions.straggle())) {
             world.at(lateArrival(), flight::land);
         } else {
             link.lastArrival = Math.max(link.lastArrival, arrival());
