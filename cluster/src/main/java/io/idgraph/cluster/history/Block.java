@@ -69,7 +69,17 @@ final class Block {
         weight += recordWeight;
         bytes += contentBytes;
         archivedSinceReset = -1;
-        return Objects.requireNonNull(inMemory);
+        return bufferFor(contentBytes);
+    }
+
+    /** A row's first block stays small while it is quiet. Grown to full size, its buffer would displace a spare one. */
+    private ByteWriter bufferFor(int contentBytes) {
+        ByteWriter own = Objects.requireNonNull(inMemory);
+        if (own.array().length >= BYTES_WANTED || own.size() + contentBytes < ScratchFile.SLOT_BYTES) {
+            return own;
+        }
+        inMemory = scratch.borrowBuffer().raw(own.array(), 0, own.size());
+        return inMemory;
     }
 
     TenantTotals totals() {
@@ -132,10 +142,16 @@ final class Block {
         users++;
     }
 
-    /** Each user calls it once. The last frees the slots. */
+    /** Each user calls it once. The last frees the slots, or the buffer of a block that never filled. */
     void release() {
-        if (--users == 0 && onDisk != null) {
+        if (--users > 0) {
+            return;
+        }
+        if (onDisk != null) {
             scratch.free(onDisk);
+        } else if (!isFull) {
+            scratch.giveBack(Objects.requireNonNull(inMemory));
+            inMemory = null;
         }
     }
 
