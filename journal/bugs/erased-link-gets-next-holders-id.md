@@ -14,6 +14,8 @@
 - **One rule now replaces the third patch.** A profile whose version is not past the link's position is given. For any other, `Handovers` reads the tenant's changes from the link to that version. The ID is `null`
   if the identifier's profile lost members, and the identifier left that ID then or later. If the changes cannot be read, the fields are absent and the writers send the link again.
   The first two patches stay. They are about the state at the link's own position, where the number is already Bob's.
+- **A fifth case,** from [a second reading](../review-0.6.0-last-changes.md): the two can come in the other order. The number is released to Bob, whose ID survives the merge, and then Ann is unlinked.
+  The number never left an ID that had lost members, so her link got his. Now a change of ID counts too if the new profile loses members afterwards.
 
 | Option | Verdict |
 |---|---|
@@ -34,7 +36,7 @@ The cost was measured near its worst: 300,000 links on new people, about three f
 | Links without the fields, from each of which a writer would send all again | 12,138 to 13,956 | 0 |
 | Links with `null` | 27 to 57 | 25 to 41 |
 
-- **Left:** the rule errs towards `null`. A link gets it if its identifier is split off just afterwards, or if its profile loses a member and then merges into another.
+- **Left:** the rule errs towards `null`. A link gets it if its identifier is split off just afterwards, or if its profile both loses a member and merges into another.
   A link that is sent again is judged at its new position. After an `unlink` and Bob's link it gets his ID, since only an erasure leaves a floor.
 - **Test:** `OvertakenLookupTest` holds the lookup back while other requests pass, on a simulated cluster. 14 of its first 18 cases failed before the fix.
   `EnrichmentTest` has the first three cases, from `anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder` on.

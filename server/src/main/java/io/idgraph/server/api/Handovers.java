@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * Tells from a tenant's changes whether an identifier may have passed to somebody else. For that its profile must have
- * lost members, and the identifier must have left that ID, then or later. Merges alone hand nothing over.
+ * lost members, and the identifier must have changed its ID, in either order. Merges alone hand nothing over.
  */
 final class Handovers {
     private static final int CHANGES_PER_PAGE = 4_096;
@@ -25,7 +25,8 @@ final class Handovers {
 
     private final List<Identifier> watched;
     private final Map<String, Long> lastLossById = new HashMap<>();
-    private final Map<Identifier, List<Departure>> departures = new HashMap<>();
+    private final Map<String, List<Change>> arrivalsById = new HashMap<>();
+    private final Map<Identifier, List<Span>> handovers = new HashMap<>();
     private long reached;
     private long bytes;
 
@@ -33,8 +34,8 @@ final class Handovers {
         CompletableFuture<HistoryPage<Change>> changes(long after, int limit);
     }
 
-    /** An identifier left an ID, whose profile had last lost members at {@code loss}. */
-    private record Departure(long loss, long position) {}
+    /** The positions of a loss and a change of ID, in their order. One event can be both. */
+    private record Span(long first, long last) {}
 
     Handovers(List<Identifier> watched, long after) {
         this.watched = watched;
@@ -64,30 +65,42 @@ final class Handovers {
 
     /** Between a link's position and the version of the identifier's profile. */
     boolean includes(Identifier identifier, long position, long version) {
-        return !departures.isEmpty()
-                && departures.getOrDefault(identifier.canonical(), List.of()).stream()
-                        .anyMatch(left -> left.loss > position && left.position <= version);
+        return !handovers.isEmpty()
+                && handovers.getOrDefault(identifier.canonical(), List.of()).stream()
+                        .anyMatch(span -> span.first > position && span.last <= version);
     }
 
     private void note(Change change) {
-        long loss = 0;
         if (change.kind().takesMembers()) {
-            loss = change.position();
-            change.from().forEach(id -> lastLossById.put(id, change.position()));
-        } else {
+            mark(change, new Span(change.position(), change.position()));
             for (String id : change.from()) {
-                loss = change.to().contains(id) ? loss : Math.max(loss, lastLossById.getOrDefault(id, 0L));
+                lastLossById.put(id, change.position());
+                for (Change arrival : Objects.requireNonNullElse(arrivalsById.remove(id), List.<Change>of())) {
+                    mark(arrival, new Span(arrival.position(), change.position()));
+                }
+            }
+        } else if (!change.to().containsAll(change.from())) {
+            change.to()
+                    .forEach(id -> arrivalsById
+                            .computeIfAbsent(id, _ -> new ArrayList<>(1))
+                            .add(change));
+            for (String id : change.from()) {
+                Long loss = lastLossById.get(id);
+                if (loss != null && !change.to().contains(id)) {
+                    mark(change, new Span(loss, change.position()));
+                }
             }
         }
-        if (loss > 0) {
-            if (departures.isEmpty()) { // Only now, since it hashes each email.
-                watched.forEach(identifier -> departures.put(identifier.canonical(), new ArrayList<>(0)));
-            }
-            var departure = new Departure(loss, change.position());
-            Stream.concat(change.moved().keySet().stream(), change.removed().stream())
-                    .map(identifier -> departures.get(identifier.canonical()))
-                    .filter(Objects::nonNull)
-                    .forEach(list -> list.add(departure));
+    }
+
+    /** Those that left their ID in this change. */
+    private void mark(Change change, Span span) {
+        if (handovers.isEmpty()) { // Only now, since it hashes each email.
+            watched.forEach(identifier -> handovers.put(identifier.canonical(), new ArrayList<>(0)));
         }
+        Stream.concat(change.moved().keySet().stream(), change.removed().stream())
+                .map(identifier -> handovers.get(identifier.canonical()))
+                .filter(Objects::nonNull)
+                .forEach(list -> list.add(span));
     }
 }

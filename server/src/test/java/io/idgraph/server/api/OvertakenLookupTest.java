@@ -94,6 +94,24 @@ class OvertakenLookupTest {
     }
 
     @Test
+    void norIfHisIdSurvivedThatMerge() {
+        send(link("login:bob"), link("login:ann", PHONE));
+
+        assertNoId(stamp(link(PHONE), () -> send(op("release", "login:bob", PHONE), op("unlink", "login:ann", PHONE))));
+    }
+
+    @Test
+    void butHeKeepsHisStampThen() {
+        send(link("login:bob"), link("login:ann", PHONE));
+
+        JsonNode result = stamp(
+                link("login:bob"), () -> send(op("release", "login:bob", PHONE), op("unlink", "login:ann", PHONE)));
+
+        assertThat(result.get("profile_id").textValue())
+                .isEqualTo(profileOf("login:bob").id());
+    }
+
+    @Test
     void norIfTheLinkNamedTheHashOfHerAddress() {
         send(link("login:ann", EMAIL));
 
