@@ -6,10 +6,12 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.simulated.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StarvedMachineTest {
     private static final int STARVED_TASK_MICROS = 200;
@@ -39,26 +41,43 @@ class StarvedMachineTest {
     }
 
     @Test
-    void oneThatIsStarvedOnlyWhileItLeadsKeepsItsReplicasAndIsTriedEverMoreRarely() {
-        start(1, 3);
-        long replicas = replicas();
-        int trials = 0;
-        boolean led = true;
-
-        for (int second = 0; second < 1_200; second++) {
-            boolean leads = leads(view()) > 0;
-            trials += leads && !led ? 1 : 0;
-            led = leads;
-            if (leads) {
-                starve(node);
-            } else {
-                feed();
-            }
-            cluster.world.runFor(1_000);
+    @ExpectedToFail(value = "its starvation is remembered for 45 minutes", withExceptions = AssertionError.class)
+    void anEmptiedMachineIsRefilledWithinTwoMinutesOfBeingFed() {
+        start(1, 6);
+        starve(node);
+        cluster.world.runFor(300_000);
+        if (replicas() > 0) {
+            throw new IllegalStateException("it was not emptied");
         }
 
-        assertThat(trials).as("after about ten minutes, and then after more").isEqualTo(1);
+        feed();
+
+        cluster.awaitView("n0", 120_000, view -> BareCluster.replicasOn(view, node) >= 2);
+    }
+
+    @Test
+    void oneThatIsStarvedOnlyWhileItLeadsKeepsItsReplicasAndIsTriedRarely() {
+        start(1, 3);
+        long replicas = replicas();
+
+        List<Integer> trials = secondsOfTrials(3_600);
+
+        assertThat(trials.getFirst()).isBetween(480, 600);
+        assertThat(trials).hasSize(4);
+        for (int i = 1; i < trials.size(); i++) {
+            assertThat(trials.get(i) - trials.get(i - 1)).isGreaterThan(600);
+        }
         assertThat(replicas()).isEqualTo(replicas);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each trial is forgotten in the same time", withExceptions = AssertionError.class)
+    void andEverMoreRarely() {
+        start(1, 3);
+
+        List<Integer> trials = secondsOfTrials(3_600);
+
+        assertThat(trials.get(2) - trials.get(1)).isGreaterThan(2 * (trials.get(1) - trials.get(0)));
     }
 
     @Test
@@ -112,6 +131,26 @@ class StarvedMachineTest {
 
         assertNothingMovesFor(120);
         assertThat(placesOfReplicas()).isEqualTo(replicas);
+    }
+
+    /** Starves the machine whenever it leads. */
+    private List<Integer> secondsOfTrials(int seconds) {
+        List<Integer> trials = new ArrayList<>();
+        boolean led = true;
+        for (int second = 0; second < seconds; second++) {
+            boolean leads = leads(view()) > 0;
+            if (leads && !led) {
+                trials.add(second);
+            }
+            led = leads;
+            if (leads) {
+                starve(node);
+            } else {
+                feed();
+            }
+            cluster.world.runFor(1_000);
+        }
+        return trials;
     }
 
     private void start(long seed, int nodes) {

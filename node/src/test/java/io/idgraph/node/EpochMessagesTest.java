@@ -33,6 +33,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How often spread tenants have epochs under collectors' writes, and whom their drafts ask. Times are simulated. */
 class EpochMessagesTest {
@@ -108,6 +109,17 @@ class EpochMessagesTest {
             }
         }
         assertThat((long) askedNear.size()).isGreaterThan(count(EpochMessagesTest::isQuestion) * 2 / 3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a spare that is behind turns questions down", withExceptions = AssertionError.class)
+    void andThenNowhereElse() {
+        start(3, 2);
+
+        collect(put("spread", 8, 4));
+
+        assertThat(count(message -> isQuestion(message) && !LoopIds.shareNode(message.from(), message.to())))
+                .isZero();
     }
 
     @Test

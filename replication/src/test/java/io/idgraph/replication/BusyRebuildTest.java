@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While one checkpoint is copied, the writes fill the log's usual limit several times. */
 @Tag("long")
@@ -22,7 +23,7 @@ class BusyRebuildTest {
 
     private final Set<Long> fetchedFiles = new HashSet<>();
     private TestCluster cluster;
-    private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastWrite;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -101,19 +102,44 @@ class BusyRebuildTest {
         assertThat(fetchedFiles).hasSize(1);
     }
 
-    @Test
-    void oneCheckpointIsEnoughThoughTheLeaderChanges() {
-        start(1, 3);
-        cluster.drive("c").wipe();
-        cluster.start("c");
-        writeUntil(() -> false, 3);
-        cluster.lead("b");
-        writeUntil(() -> isCaughtUp("c"), 200);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void oneCheckpointIsEnoughThoughTheLeaderChanges(long seed) {
+        start(seed, 3);
+        rebuildAcrossAChangeOfLeader();
 
         assertThat(fetchedFiles).hasSize(1);
     }
 
+    /** With about one seed in 50, the next leader writes a newer checkpoint just before it hears of the copy. */
+    @Test
+    @ExpectedToFail(value = "the next leader may have deleted that log already", withExceptions = AssertionError.class)
+    void wheneverTheVotersWriteTheirCheckpoints() {
+        for (long seed = 1; seed <= 440; seed++) {
+            oneCheckpointIsEnoughThoughTheLeaderChanges(seed);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {75, 102, 125, 217})
+    void thatCostsOnlyOneMoreCopy(long seed) {
+        start(seed, 3);
+        rebuildAcrossAChangeOfLeader();
+
+        assertThat(fetchedFiles).hasSizeLessThanOrEqualTo(2);
+    }
+
+    private void rebuildAcrossAChangeOfLeader() {
+        cluster.drive("c").wipe();
+        cluster.start("c");
+        writeUntil(() -> false, 3);
+        cluster.lead("b");
+        assertThat(writeUntil(() -> isCaughtUp("c"), 200)).isTrue();
+    }
+
     private void start(long seed, int nodes) {
+        fetchedFiles.clear();
+        lastWrite = CompletableFuture.completedFuture(null);
         cluster = new TestCluster(seed, nodes, 1, SETTINGS);
         cluster.write(0, 6_000, 0);
         cluster.lead("a");

@@ -19,6 +19,8 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +61,24 @@ class NodeProcessTest {
         try (NodeProcess node = NodeProcess.start(options().openMetrics(true).build())) {
             assertThat(node.requestsEver()).isEqualTo(2);
             assertThat(new TestClient(node.url(), null).get("/metrics").body()).doesNotContain("/v1/");
+        }
+    }
+
+    @Test
+    void deletesWhatAKilledWarmUpLeftThoughItNeedsNoneNow() throws IOException {
+        var deletions = new AtomicInteger();
+        var warmUp = new WarmUp() {
+            @Override
+            public void deleteFiles() {
+                deletions.incrementAndGet();
+            }
+
+            @Override
+            public void run(BooleanSupplier isWanted) {}
+        };
+
+        try (var _ = NodeProcess.start(options().build(), warmUp)) {
+            assertThat(deletions).hasValue(1);
         }
     }
 

@@ -44,4 +44,17 @@ class ScratchWarmUpTest {
         assertThat(data.toFile().list()).containsExactlyInAnyOrder(own);
         assertThat(NodeProcess.isCopy(data)).isFalse();
     }
+
+    @Test
+    void itEndsWhenItsTimeIsOverThoughItIsStillWanted(@TempDir Path data) throws Exception {
+        NodeOptions real = NodeOptions.builder("a", data, data)
+                .seeds(Map.of("b", "127.0.0.1:1"))
+                .build();
+        var rounds = new AtomicInteger();
+
+        new ScratchWarmUp(real, Duration.ofSeconds(1)).practise(() -> rounds.incrementAndGet() < Practice.ROUNDS);
+
+        assertThat(rounds).as("a round takes longer than that").hasValueLessThanOrEqualTo(1);
+        assertThat(data).isEmptyDirectory();
+    }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One test for each property. {@code -Dseed=N} gives other arrival times. */
 class FlowControlTest {
@@ -42,15 +43,54 @@ class FlowControlTest {
     @ParameterizedTest
     @ValueSource(ints = {10, 150, 50})
     void aFloodIsSavedAtTheClustersRateWithShortQueuesAndLeavesNoWaitBehind(int rate) {
-        model.requestsPerSecond = rate;
-        model.offer(5 * rate, 10).run(10);
-        Counts flood = model.offer(5 * rate, 10).run(10);
+        Counts flood = flood(rate);
         assertThat(flood.savedRequests()).isGreaterThanOrEqualTo(rate * 10 * 95 / 100);
         assertThat(flood.parsedRequests()).isLessThanOrEqualTo(rate * 10 * 105 / 100);
         assertThat(flood.handedBack()).isZero();
-        assertThat(flood.longestInCluster).isLessThan(Math.max(700, 25_000 / rate));
+        assertThat(flood.longestInCluster).isLessThan(rate == 10 ? 2_500 : 700);
+        assertCalmAfter(3, rate);
+    }
 
-        model.offer(rate / 2, 5).run(5);
+    @Test
+    @ExpectedToFail(value = "the least credit is two seconds of its work", withExceptions = AssertionError.class)
+    void theQueueOfASlowClusterIsAsShort() {
+        assertThat(flood(10).longestInCluster).isLessThan(700);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the flood waits at the door until its patience ends",
+            withExceptions = AssertionError.class)
+    void twoSecondsAfterAFloodNothingWaits() {
+        flood(50);
+        assertCalmAfter(2, 50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 50, 150})
+    void fullShardsLetNoFloodThroughToTheOthers(int rate) {
+        model.fullShards = 2;
+        Counts flood = flood(rate);
+        assertThat(flood.savedRequests()).isGreaterThanOrEqualTo(rate * 10 * 90 / 100);
+        assertThat(flood.longestInCluster).isLessThan(rate == 10 ? 2_500 : 700);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the least credit is two seconds of its work", withExceptions = AssertionError.class)
+    void norToThoseOfASlowCluster() {
+        model.fullShards = 2;
+        assertThat(flood(10).longestInCluster).isLessThan(700);
+    }
+
+    /** Gives the second ten seconds of five times what the cluster can save. */
+    private Counts flood(int rate) {
+        model.requestsPerSecond = rate;
+        model.offer(5 * rate, 10).run(10);
+        return model.offer(5 * rate, 10).run(10);
+    }
+
+    private void assertCalmAfter(int seconds, int rate) {
+        model.offer(rate / 2, seconds).run(seconds);
         Counts after = model.offer(rate / 2, 2).run(2);
         assertThat(after.refused).isZero();
         assertThat(after.longestAtDoor(COLLECTOR)).isZero();
@@ -75,6 +115,15 @@ class FlowControlTest {
         Counts change = model.offer(rate, 20).run(20);
         assertThat(change.refused + change.handedBack()).isZero();
         assertThat(model.offer(rate, 5).run(5).longestAtDoor(COLLECTOR)).isZero();
+    }
+
+    @Test
+    void aClusterThatIsSlowWithEmptyQueuesKeepsItsRate() {
+        model.offer(45, 3).run(3);
+        Arrays.fill(model.delayMillis, 300);
+        Counts slow = model.offer(45, 20).run(20);
+        assertThat(slow.refused + slow.handedBack()).isZero();
+        assertThat(slow.longestAtDoor(COLLECTOR)).isZero();
     }
 
     @Test
@@ -151,6 +200,30 @@ class FlowControlTest {
         assertThat(trouble.refused).isZero();
         assertThat(trouble.longestAtDoor(COLLECTOR)).isLessThan(100);
         assertThat(trouble.savedRequests() * SHARDS).isGreaterThan((SHARDS - 1L) * rate * 29);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12,1000000", "35,1000000", "35,3", "35,1"})
+    void norIfItsFollowersAreBehindToo(int rate, int takesOneIn) {
+        model.requestsPerSecond = 1_000;
+        Arrays.fill(model.delayMillis, 120);
+        model.offer(rate, 3).run(3);
+        model.delayMillis[0] = 1_500;
+        model.takesOneIn = takesOneIn;
+        model.resends = 13;
+        model.after(1_500, () -> model.grants[0] = Grant.FOLLOWERS_BEHIND);
+        Counts trouble = model.offer(rate, 30).run(30);
+        assertThat(trouble.refused).isZero();
+        assertThat(trouble.longestAtDoor(COLLECTOR)).isLessThan(100);
+        assertThat(trouble.savedRequests() * SHARDS).isGreaterThan((SHARDS - 1L) * rate * 29);
+    }
+
+    @Test
+    void norDoesAFullShard() {
+        model.fullShards = 1;
+        Counts full = model.offer(35, 20).run(20);
+        assertThat(full.refused).isZero();
+        assertThat(full.longestAtDoor(COLLECTOR)).isZero();
     }
 
     @Test
@@ -272,8 +345,18 @@ class FlowControlTest {
         assertThat(slowed.handedBack()).isZero();
 
         Arrays.fill(model.grants, Grant.AT_ONCE);
-        model.offer(200, 8).run(8);
+        model.offer(200, 4).run(4);
         assertThat(model.offer(200, 1).run(1).longestAtDoor(COLLECTOR)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "they withhold all credit for as long as they may", withExceptions = AssertionError.class)
+    void andOnlyByAboutHalf() {
+        model.requestsPerSecond = 1_000;
+        model.offer(200, 3).run(3);
+        Arrays.fill(model.grants, Grant.FOLLOWERS_BEHIND);
+        model.offer(200, 4).run(4);
+        assertThat(model.offer(200, 1).run(1).parsedRequests()).isBetween(80L, 130L);
     }
 
     @Test
