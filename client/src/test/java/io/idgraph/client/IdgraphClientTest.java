@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class IdgraphClientTest {
@@ -87,6 +88,23 @@ class IdgraphClientTest {
         Tenant tenant = client.tenant("shop");
 
         assertThat(tenant.send(ONE_LINK).get(0).position()).isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedToFail(value = "every 429 is put down to the tenant", withExceptions = AssertionError.class)
+    void leavesANodeThatSaysItIsShortOfCpu() {
+        String refusal = "{\"error\":\"overloaded\",\"message\":\"this node is short of CPU, so try another\"}";
+        seed.behaviour = this::knowsTheLeader;
+        leader.behaviour = call -> leader.calls.size() == 1 ? new Reply(429, refusal, "0", false) : Reply.applied(call);
+        IdgraphClient client = seed.client()
+                .routeToLeaders(true)
+                .timeout(Duration.ofMinutes(5))
+                .build();
+        client.routes();
+
+        client.tenant("shop").send(ONE_LINK);
+
+        assertThat(leader.targets()).containsExactly(EVENTS);
     }
 
     @Test

@@ -9,8 +9,10 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.identity.RestoreMark;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founders are backed up, die and are rebuilt elsewhere, and then start on the backup beside the running cluster. */
 class RestoreBesideTest {
@@ -50,6 +52,27 @@ class RestoreBesideTest {
         assertThat(cluster.<List<TenantEntry>>ask("n0", Administration::tenants))
                 .extracting(TenantEntry::name)
                 .containsExactly("beside");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after a doubt, either side may be the one that went back",
+            withExceptions = AssertionError.class)
+    void theRunningClusterGoesOnThoughItOnceLostPower() {
+        BareCluster cluster = withRestoredFounders(1, true);
+        List<String> running = List.of("n3", "n4", "n5", "n6", "n7");
+        running.forEach(node -> cluster.world.machine(node).losePower());
+        running.forEach(cluster::start);
+        cluster.world.runFor(10_000);
+        cluster.ask("n3", admin -> admin.vouch(running));
+        cluster.world.runFor(30_000);
+        startOutOfReach(cluster);
+        cluster.ensureTenant("n0", "beside", 1);
+
+        meetAndRestartOne(cluster);
+
+        assertThat(running)
+                .allSatisfy(node -> assertThat(cluster.problemsOf(node)).doesNotContain("no tenant serves"));
     }
 
     private static void startOutOfReach(BareCluster cluster) {

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unmarked clones run on other machines, and write to the folder of their originals. */
 class ClonedRegistersTest extends ColdRestoreFixture {
@@ -87,8 +88,42 @@ class ClonedRegistersTest extends ColdRestoreFixture {
         assertThat(has("shop", "login:ada")).isTrue();
     }
 
-    /** The clones have a world of their own, so their registers are carried over. They delete those that they stem from. */
+    @Test
+    @ExpectedToFail(value = "their register looks like the proof of a rollback", withExceptions = AssertionError.class)
+    void theOriginalsGoOnArchivingAfterAPowerLoss() {
+        runClones(() -> clones.put("trial", 1));
+        cluster.world.runFor(30_000);
+
+        rebootOn(backUp());
+        cluster.world.runFor(30_000);
+
+        assertThat(problems()).doesNotContain("no_backup");
+    }
+
+    @Test
+    @ExpectedToFail(value = "log objects do not say whose history they are", withExceptions = AssertionError.class)
+    void theChoiceOfAHistoryHoldsForTheLogToo() {
+        runClones(List.of("/registers/", "/log/"), () -> {
+            clones.put("trial", 1);
+            clones.write("n0", original, TestCluster.link(1, "login:trial"));
+        });
+        archive.tenant("later", 1);
+        archiveLink("login:real");
+        cluster.world.runFor(30_000);
+        RestoreFixture heir = archive.elsewhere();
+
+        var restored = heir.run(choosing(heir.failureOf(RestoreRequest.ofAll(ARCHIVE)), "tenants \\[later"));
+
+        assertThat(restored.results()).allSatisfy(one -> assertThat(one.error()).isNull());
+        assertThat(ArchiveScenes.served(heir, "shop", "trial", "real")).containsExactly("real");
+    }
+
     private void runClones(Runnable use) {
+        runClones(List.of("/registers/"), use);
+    }
+
+    /** The clones have a world of their own, so these folders are carried over. They delete the registers that they stem from. */
+    private void runClones(List<String> folders, Runnable use) {
         cluster.world.runFor(10_000);
         List<Drive.Image> volumes = backUp();
         var theirs = clones.world.store(ARCHIVE);
@@ -101,7 +136,9 @@ class ClonedRegistersTest extends ColdRestoreFixture {
         clones.world.runFor(10_000);
         use.run();
         clones.world.runFor(10_000);
-        theirs.names().stream().filter(name -> !name.contains("/registers/")).forEach(theirs::lose);
+        theirs.names().stream()
+                .filter(name -> folders.stream().noneMatch(name::contains))
+                .forEach(theirs::lose);
         archive.store().names().stream()
                 .filter(name -> name.contains("/registers/"))
                 .forEach(archive.store()::lose);

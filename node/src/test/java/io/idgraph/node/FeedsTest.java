@@ -20,6 +20,7 @@ import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -166,7 +167,9 @@ class FeedsTest {
     }
 
     @Test
-    @ExpectedToFail("an export's old profiles are in one node's memory only")
+    @ExpectedToFail(
+            value = "an export's old profiles are in one node's memory only",
+            withExceptions = CompletionException.class)
     void anExportOutlastsTheNodeThatItBeganOn() {
         var cluster = new TestCluster(NodeSettings.defaults());
         TenantEntry tenant = cluster.put("t", 1);

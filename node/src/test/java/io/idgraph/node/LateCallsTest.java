@@ -18,11 +18,13 @@ import io.idgraph.rpc.Method;
 import io.idgraph.simulated.NetworkConditions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kernel goes on sending over a link that was cut, and a proxy keeps what it has taken, long after the sender gave up. */
 class LateCallsTest {
@@ -82,24 +84,31 @@ class LateCallsTest {
     @Test
     void norAnEventWhoseTimeEndsInTheLeadersQueue() {
         create(1);
-        var policy = new PolicyChange(7, null, null, null, null, null);
-        // A change of policy has the tenant to itself until the followers have it, so later writes wait.
-        cluster.world.network().setFilter(sent -> {
-            if (new SentCall(sent).isRequestFor(Method.CHANGE_POLICY)) {
-                cluster.world.network().setFilter(later -> new SentCall(later).isCall());
-                isProposed = true;
-            }
-            return true;
-        });
-        Futures.detach(cluster.service(gateway).putTenant("t", policy));
-        assertThat(cluster.world.runUntil(() -> isProposed, 1_000)).isTrue();
-        cluster.world.runFor(20);
+        holdUpTheLeadersQueue();
         long end = cluster.world.millis() + 100;
         IdentityService hasty = cluster.service(gateway).within(() -> end - cluster.world.millis());
 
         var late = hasty.write(tenant, "", EventBatch.of(List.of(operator(Op.BLOCK, "b", 1, "device:kiosk"))));
         cluster.world.runFor(120);
         assertThat(late).isCompletedExceptionally();
+        cluster.world.network().setFilter(_ -> true);
+        cluster.world.runFor(5_000);
+
+        assertThat(cluster.log(leader, tenant, 1, 10)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the gateway does not tell the leader", withExceptions = AssertionError.class)
+    void norOneWhoseClientHangsUpMeanwhile() {
+        create(1);
+        holdUpTheLeadersQueue();
+        var hasHungUp = new AtomicBoolean();
+        IdentityService client = cluster.service(gateway).within(() -> hasHungUp.get() ? -1 : 7_000);
+
+        Futures.detach(client.write(tenant, "", EventBatch.of(List.of(link(1, "device:kiosk")))));
+        cluster.world.runFor(20);
+        hasHungUp.set(true);
+        cluster.world.runFor(100);
         cluster.world.network().setFilter(_ -> true);
         cluster.world.runFor(5_000);
 
@@ -144,6 +153,21 @@ class LateCallsTest {
                                 .isLeader())
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** A change of policy has the tenant to itself until the followers have it, so later writes wait. */
+    private void holdUpTheLeadersQueue() {
+        var policy = new PolicyChange(7, null, null, null, null, null);
+        cluster.world.network().setFilter(sent -> {
+            if (new SentCall(sent).isRequestFor(Method.CHANGE_POLICY)) {
+                cluster.world.network().setFilter(later -> new SentCall(later).isCall());
+                isProposed = true;
+            }
+            return true;
+        });
+        Futures.detach(cluster.service(gateway).putTenant("t", policy));
+        assertThat(cluster.world.runUntil(() -> isProposed, 1_000)).isTrue();
+        cluster.world.runFor(20);
     }
 
     /** Holds up each request that changes something, and nothing else. */

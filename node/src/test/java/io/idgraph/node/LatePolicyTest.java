@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of policy never undoes one that was sent after it. */
 class LatePolicyTest {
@@ -32,6 +33,21 @@ class LatePolicyTest {
 
         assertThat(put("n1", early)).isEqualTo(Failure.UNAVAILABLE);
         assertThat(hours()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the gateway takes the refusal for passing trouble", withExceptions = AssertionError.class)
+    void itsSenderHearsWhyAtOnce() {
+        cluster.world.runFor(2_000);
+        PolicyChange early = sentNow(5, 0);
+        cluster.world.runFor(1_000);
+        put("n0", sentNow(1, 0));
+
+        var refused = cluster.service("n1").putTenant("shop", early);
+        cluster.world.runFor(1_000);
+
+        assertThat(refused).isCompletedExceptionally();
+        assertThat(refused.exceptionNow()).hasMessageContaining("sent later");
     }
 
     @Test

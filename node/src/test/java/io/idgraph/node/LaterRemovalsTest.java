@@ -4,6 +4,7 @@ import static io.idgraph.node.RestoreFixture.URL;
 import static io.idgraph.node.TestCluster.link;
 import static io.idgraph.node.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.idgraph.cluster.api.RestoreRequest;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored tenant lacks what its source removed later, and differs from it in nothing else. */
 @ParameterizedClass
@@ -171,6 +173,17 @@ class LaterRemovalsTest {
     @Test
     void soDoesWhatExpiredWhileTheArchiveWasOutOfReach() {
         assumeTrue(recordsSweeps);
+        assertAnExpiryInAnOutageHolds();
+    }
+
+    @Test
+    @ExpectedToFail(value = "level 2 does not record finished sweeps", withExceptions = AssertionError.class)
+    void itStaysAwayBeforeTheFinalizeToo() {
+        assumeFalse(recordsSweeps);
+        assertAnExpiryInAnOutageHolds();
+    }
+
+    private void assertAnExpiryInAnOutageHolds() {
         TenantEntry shop = shopWithOldCookies(1, PEOPLE);
         callOffSweep(shop, 300);
         List<String> older = fixture.store().names();
@@ -256,6 +269,17 @@ class LaterRemovalsTest {
     @Test
     void aSweepThatWasCalledOffInALostLogIsNotFinished() {
         assumeTrue(recordsSweeps);
+        assertASweepInALostLogStaysUnfinished();
+    }
+
+    @Test
+    @ExpectedToFail(value = "level 2 does not record finished sweeps", withExceptions = AssertionError.class)
+    void norIsItBeforeTheFinalize() {
+        assumeFalse(recordsSweeps);
+        assertASweepInALostLogStaysUnfinished();
+    }
+
+    private void assertASweepInALostLogStaysUnfinished() {
         TenantEntry shop = shopWithOldCookies(1, PEOPLE);
         List<String> older = fixture.store().names();
         callOffSweep(shop, 300);

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The archive loses the newest objects of its log, which have an erasure, and perhaps those of its removals too. */
 class LostEndOfRemovalsTest {
@@ -75,6 +76,37 @@ class LostEndOfRemovalsTest {
 
         assertThat(target.failureOf(withYes(goesBack ? shopAt(early) : ALL)))
                 .contains("removals", "--accept-lost-erasures");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the extent, which follows, says that it was there",
+            withExceptions = AssertionError.class)
+    void norWhenTheExtentHasYetToGetItToo() {
+        older = source.store().names();
+        source.store().refuse(name -> name.contains("/log/") || name.contains("/extents/"));
+        erase(source, "shop", "eve");
+        RestoreFixture target = source.elsewhere();
+        loseNewest(target, "/removals/");
+
+        assertThat(target.failureOf(withYes(ALL))).contains("--accept-lost-erasures");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an extent of level 2 does not list the removals", withExceptions = AssertionError.class)
+    void norFromAFolderOfTheSecondLevel() {
+        var old = new RestoreFixture(ColdRestoreFixture.clusterOf(() -> ColdRestoreFixture.BEFORE_FINALIZE));
+        old.tenant("shop", 1);
+        add(old, "shop", "bob");
+        old.archive();
+        old.cluster.world.runFor(ARCHIVING_MILLIS);
+        older = old.store().names();
+        erase(old, "shop", "bob");
+        RestoreFixture target = old.elsewhere();
+        loseNewest(target, "/log/");
+        loseNewest(target, "/removals/");
+
+        assertThat(target.failureOf(withYes(ALL))).contains("--accept-lost-erasures");
     }
 
     @Test

@@ -32,6 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("long")
 class PurgedToTest extends PurgeFixture {
     private static final Event ERASURE = operator(Op.ERASE, "request", 10, EMAIL);
+    private static final String ALIAS = "crm:0031-lovelace-a7f3c9e1";
     private static final List<Event> HERS = List.of(
             link(1, LOGIN, EMAIL, COOKIE),
             link(2, COOKIE, "device:stranger"),
@@ -95,6 +96,30 @@ class PurgedToTest extends PurgeFixture {
 
         assertThat(fixture.describe(shop).purgedTo()).isGreaterThanOrEqualTo(erasure);
         assertThat(ada.onNodes()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it counts as a new visit, though it is refused", withExceptions = AssertionError.class)
+    void itFallsForARefusedLinkOfAnErasedAlias() {
+        TenantEntry shop = tenantWithErasedAlias();
+        long erasure = fixture.describe(shop).position();
+        awaitPurge(shop, erasure);
+
+        cluster.write("n0", shop, link(11, ALIAS));
+
+        assertThat(fixture.describe(shop).purgedTo()).isLessThan(erasure);
+    }
+
+    @Test
+    void theNextPurgeTakesThatAliasAllTheSame() {
+        TenantEntry shop = tenantWithErasedAlias();
+        awaitPurge(shop, fixture.describe(shop).position());
+        var alias = new ValueSearch(cluster, List.of(ALIAS));
+
+        cluster.write("n0", shop, link(11, ALIAS));
+
+        assertThat(alias.onNodes()).isNotEmpty();
+        within(Duration.ofMinutes(2), () -> alias.onNodes().isEmpty());
     }
 
     @Test
@@ -332,6 +357,14 @@ class PurgedToTest extends PurgeFixture {
 
     private List<Refusal> refusalsOf(TenantEntry tenant) {
         return cluster.call("n2", service -> service.refusals(tenant));
+    }
+
+    private TenantEntry tenantWithErasedAlias() {
+        cluster.call("n0", service -> service.putTenant("shop", PolicyChange.NONE.withAliasTypes(List.of("crm"))));
+        TenantEntry shop = fixture.find("shop");
+        cluster.write("n0", shop, link(1, EMAIL, ALIAS));
+        eraseAda(shop);
+        return shop;
     }
 
     private long eraseAda(TenantEntry tenant) {

@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.backup.archive.Eras;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
+import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A directory that is not mounted looks empty and takes writes. No call may take it for the archive. */
 class UnmountedArchiveTest extends BackupFixture {
@@ -81,6 +84,21 @@ class UnmountedArchiveTest extends BackupFixture {
         assertThat(backups(service -> service.set(URL, OptionalLong.empty(), true, TimeLimit.NONE))
                         .cluster())
                 .isNotEqualTo(id);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "deletes that fail while no write has failed count as refused",
+            withExceptions = AssertionError.class)
+    void nodesThatRebootWithoutTheMountDoNotSayThatBackupsGoOn() {
+        now(null, null);
+        cluster.nodeMachines().forEach(Machine::losePower);
+        store.setMounted(false);
+
+        cluster.startStopped();
+        cluster.world.runFor(30_000);
+
+        assertThat(problems()).extracting(Problem::kind).doesNotContain("archive_unpruned");
     }
 
     @Test

@@ -107,7 +107,7 @@ class RoomTest {
     }
 
     @Test
-    @ExpectedToFail("giant profiles stay at their tenant's home")
+    @ExpectedToFail(value = "giant profiles stay at their tenant's home", withExceptions = AssertionError.class)
     void newNodesHelpATenantThatFillsTheHeapWithGiants() {
         cluster.heapIsAtHome = true;
         fillHeaps(512, 0.1);

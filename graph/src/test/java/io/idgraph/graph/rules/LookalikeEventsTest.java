@@ -235,6 +235,16 @@ class LookalikeEventsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the fourth edition kept no fast times", withExceptions = AssertionError.class)
+    void sheCanReturnBeforeTheTimeOfAFastClockSoonAfterAnUpgrade() {
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FOURTH));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW - DAY));
+        receive(NOW, flagged(Flags.UNSURE, NOW + 10 * DAY, PAIR), event(Op.ERASE, "e", NOW, PAIR[0]));
+
+        assertThat(tenant.status(link(NOW + DAY, PAIR))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
     void anOvertakenEventOfHerFastDeviceBringsNobodyBack() {
         receive(NOW, flagged(Flags.UNSURE, NOW + 20 * DAY, PAIR), event(Op.ERASE, "e", NOW, PAIR[0]));
 

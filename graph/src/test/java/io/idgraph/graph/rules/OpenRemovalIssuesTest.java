@@ -10,6 +10,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.slice.Table;
@@ -119,6 +120,24 @@ class OpenRemovalIssuesTest {
     void aLinkFromAVeryFastClockRevivesNobodyAfterTheTenantHasGoneBack() {
         LocalTenant back = tenant.restoredCopy();
         tenant.apply(untimed(NOW + 60 * DAY, ADA, BROWSER), event(Op.ERASE, "e", NOW, ADA));
+        var bars = new Tombstones(
+                Horizons.NONE,
+                List.of(tenant.home.erasures().floorOf(identifier(ADA).packed(), 0)));
+        back.apply(bars.entriesFor(back.home.erasures(), 0, 0));
+
+        back.apply(link(NOW + 60 * DAY, ADA, BROWSER));
+
+        assertThat(back.resolve(ADA)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the fifth edition kept that time only as a hash", withExceptions = AssertionError.class)
+    void norDoesOneFromBeforeTheUpgrade() {
+        LocalTenant back = tenant.restoredCopy();
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FIFTH));
+        tenant.apply(untimed(NOW + 60 * DAY, ADA, BROWSER));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW));
+        tenant.apply(event(Op.ERASE, "e", NOW, ADA));
         var bars = new Tombstones(
                 Horizons.NONE,
                 List.of(tenant.home.erasures().floorOf(identifier(ADA).packed(), 0)));

@@ -8,10 +8,12 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.policy.Policy;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An {@code identify} that does not have exactly one email. */
 class IdentifyPhoneTest {
@@ -87,6 +89,18 @@ class IdentifyPhoneTest {
             assertThat(link.is(Flags.CONFIRMED)).isFalse();
             assertThat(link.identifiers()).hasSize(3);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "it may be a redelivery from a fast clock", withExceptions = AssertionError.class)
+    void aNewOneIsConfirmedAWeekAfterTheUpgrade() {
+        String batch = """
+                {'batch':[{'type':'identify','userId':'ada','traits':{'email':'new@gmail.com'},'timestamp':%d,
+                  'context':{'traits':{'email':'former@gmail.com'}}}]}""".formatted(NOW);
+
+        assertThat(isConfirmed(
+                        batch, new Upgrades(0, 0, 0, NOW - Duration.ofDays(7).toMillis())))
+                .isTrue();
     }
 
     @Test
