@@ -148,6 +148,18 @@ class OpenRemovalIssuesTest {
         assertThat(back.resolve(ADA)).isNull();
     }
 
+    /** Without that, {@code profiles=true} gives her late link the ID of her phone's next holder. */
+    @Test
+    @ExpectedToFail(value = "an outcome of the fifth edition has no room for it", withExceptions = AssertionError.class)
+    void beforeTheFinalizeALinkSaysWhatItLeftOutAsErased() {
+        String phone = "phone:+14155552671";
+        tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FIFTH));
+        tenant.apply(link(NOW, ADA, phone), event(Op.ERASE, "e", NOW, ADA), link(NOW + DAY, "login:bob", phone));
+
+        assertThat(tenant.apply(link(NOW, phone, BROWSER)).outcomes().erasedPlaces(0))
+                .isNotZero();
+    }
+
     @Test
     @ExpectedToFail(
             value = "level 2 leaves the filler out before the rules see it",

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code profiles=true}, other requests come between a link and its lookup. The real API is in front of a simulated cluster. */
 @ParameterizedClass
@@ -131,6 +132,18 @@ class OvertakenLookupTest {
             send(op("erase", "cookie:c"), link("login:bob", PHONE));
         }));
         assertThat(feedReads).hasValueGreaterThan(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only an erasure leaves a floor", withExceptions = AssertionError.class)
+    void norIfItIsSentAgainAfterAnUnlink() {
+        String hers = link(PHONE, "cookie:c");
+        send(hers, op("unlink", PHONE, "cookie:c"), link("login:bob", PHONE));
+
+        JsonNode result = stamp(hers, () -> {});
+
+        assertThat(result.get("profile_id").textValue())
+                .isNotEqualTo(profileOf("login:bob").id());
     }
 
     @Test
