@@ -4,7 +4,7 @@ export type Op = "link" | "unlink" | "release" | "retry" | "block" | "unblock";
 
 export interface Event {
   op: Op;
-  id: string;
+  id?: string;
   ts?: number;
   identifiers: string[];
   confirmed?: boolean;
@@ -20,12 +20,13 @@ export interface Policy {
   confirm_emails: boolean;
   hashed_emails: boolean;
   weak_joins: "none" | "first" | "any";
+  alias_types?: string[];
 }
 
 export type PolicyChange = Partial<Omit<Policy, "limits">> & { limits?: Record<string, number | null> };
-export type EventEntry = Event & { position: number; ts: number };
+export type EventEntry = Event & { id: string; position: number; ts: number };
 export type PolicyEntry = Policy & { position: number; op: "policy" };
-export type LogEntry = EventEntry | PolicyEntry;
+export type LogEntry = (EventEntry | PolicyEntry) & { received_at?: number | null };
 
 export interface HeldPair {
   pair: string[];
@@ -38,6 +39,9 @@ export interface Result {
   reason?: string;
   held?: HeldPair[];
   still_connected?: boolean;
+  profile_id?: string | null;
+  profile_of?: string;
+  version?: number | null;
   ignored?: { identifier: string; reason: string }[];
 }
 

@@ -214,7 +214,8 @@ export class Trial {
     }
   }
 
-  private check(name: string, options: { skip?: boolean }, body: () => unknown): Promise<void> {
+  /** A failure keeps the record and the logs. */
+  check(name: string, options: { skip?: boolean }, body: () => unknown): Promise<void> {
     return this.test.test(name, options, async () => {
       try {
         await body();

@@ -10,7 +10,7 @@ import { pick, times } from "../random.js";
 import { Ports } from "./ports.js";
 
 export const PROJECT = fileURLToPath(new URL("../../../../..", import.meta.url));
-const LAUNCHER = join(PROJECT, "idgraph");
+export const LAUNCHER = join(PROJECT, "idgraph");
 const COMMAND_TIMEOUT_MS = 240_000;
 export const LOOPS = Number(process.env.IDGRAPH_TEST_LOOPS ?? 1);
 
@@ -25,11 +25,12 @@ export function idgraph(
   args: string[],
   variables: Record<string, string> = {},
   timeout = COMMAND_TIMEOUT_MS,
+  launcher = LAUNCHER,
 ): Promise<Exit> {
   const inherited = Object.entries(process.env).filter(([name]) => !/^IDGRAPH_(URL|KEY|DIR|TENANT|CA)/.test(name));
   const env = { ...Object.fromEntries(inherited), ...variables };
   return new Promise((resolve) => {
-    execFile(LAUNCHER, args, { env, timeout }, (error, stdout, stderr) =>
+    execFile(launcher, args, { env, timeout }, (error, stdout, stderr) =>
       resolve({ code: error ? Number(error.code ?? -1) : 0, stdout, stderr }),
     );
   });
@@ -58,10 +59,13 @@ export class Nodes {
     readonly directory: string,
     readonly ports: Ports,
     private readonly options: string[],
+    /** That of the release with which `up` starts nodes. */
+    public launcher: string,
   ) {}
 
-  static async start(slot: number, size: number, options: string[] = []): Promise<Nodes> {
-    const nodes = new Nodes(await mkdtemp(join(tmpdir(), "idgraph-promises-")), await Ports.reserve(slot), options);
+  static async start(slot: number, size: number, options: string[] = [], launcher = LAUNCHER): Promise<Nodes> {
+    const directory = await mkdtemp(join(tmpdir(), "idgraph-promises-"));
+    const nodes = new Nodes(directory, await Ports.reserve(slot), options, launcher);
     await nodes.up(size).catch(async (error) => {
       await nodes.down();
       throw error;
@@ -74,7 +78,8 @@ export class Nodes {
   async up(size = this.size, options: string[] = [], variables: Record<string, string> = {}): Promise<void> {
     const layout = ["--dir", this.directory, "--port", String(this.ports.base), "--nodes", String(size)];
     const forNodes = [`--loops=${LOOPS}`, ...this.options, ...options];
-    const { code, stderr } = await idgraph(["up", ...layout, "--keep-keys", "--", ...forNodes], variables);
+    const args = ["up", ...layout, "--keep-keys", "--", ...forNodes];
+    const { code, stderr } = await idgraph(args, variables, COMMAND_TIMEOUT_MS, this.launcher);
     if (code !== 0) {
       throw new Error(`idgraph up failed: ${stderr}`);
     }

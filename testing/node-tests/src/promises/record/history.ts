@@ -13,7 +13,7 @@ interface LookupOptions {
 export type Question = { scope?: Scope; timeout?: number } & (
   | { kind: "events"; events: Event[]; isMixed?: boolean; isLarge?: boolean }
   | { kind: "policy"; change: PolicyChange }
-  | { kind: "tenant" }
+  | { kind: "tenant" | "stats" }
   | ({ kind: "resolve"; identifier: string } & LookupOptions)
   | ({ kind: "resolve-many"; identifiers: string[] } & LookupOptions)
   | ({ kind: "profile"; id: string } & LookupOptions)

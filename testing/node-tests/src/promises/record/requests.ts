@@ -11,6 +11,8 @@ export function requestFor(question: Question): [path: string, call?: Call] {
       return ["", { method: "PUT", body: question.change }];
     case "tenant":
       return [""];
+    case "stats":
+      return ["/stats"];
     case "resolve": {
       const { identifier, members, atLeast } = question;
       return [`/resolve${query({ identifier, members: members || undefined, at_least: atLeast, timeout })}`];
