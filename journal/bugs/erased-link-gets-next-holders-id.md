@@ -16,6 +16,7 @@
   The first two patches stay. They are about the state at the link's own position, where the number is already Bob's.
 - **A fifth case,** from [a second reading](../review-0.6.0-last-changes.md): the two can come in the other order. The number is released to Bob, whose ID survives the merge, and then Ann is unlinked.
   The number never left an ID that had lost members, so her link got his. Now a change of ID counts too if the new profile loses members afterwards.
+- **A sixth case** was first filed as a known issue: her link is sent again after an `unlink` and Bob's link. It is `stale`, and got his ID. A link that meets a retraction now gets `null`, unless its strongest identifier is a login.
 
 | Option | Verdict |
 |---|---|
@@ -37,6 +38,6 @@ The cost was measured near its worst: 300,000 links on new people, about three f
 | Links with `null` | 27 to 57 | 25 to 41 |
 
 - **Left:** the rule errs towards `null`. A link gets it if its identifier is split off just afterwards, or if its profile both loses a member and merges into another.
-  A link that is sent again is judged at its new position. After an `unlink` and Bob's link it gets his ID, since only an erasure leaves a floor.
+  A link is judged at its position. So one that is sent again gets Bob's ID if all that it names is his by then, and none of its pairs was retracted. Nothing in such a link says that it was Ann's.
 - **Test:** `OvertakenLookupTest` holds the lookup back while other requests pass, on a simulated cluster. 14 of its first 18 cases failed before the fix.
   `EnrichmentTest` has the first three cases, from `anErasedPersonsRedeliveredLinkNeverGetsTheProfileOfHerNumbersNextHolder` on.

@@ -6,6 +6,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -113,7 +114,7 @@ final class Enrichment {
                     EventCursor links = part.submission().batch().cursor();
                     for (int i = 0; !hasEnded && i < leads.size(); i++) {
                         Lead lead = leads.get(i);
-                        ProfileView profile = wasLeftOut(lead, outcomes, part, links)
+                        ProfileView profile = mayHavePassedOn(lead, outcomes, part, links)
                                 ? null
                                 : found.profiles().get(i);
                         long linked = outcomes.position(part.places().applyAsInt(lead.indexInBatch()));
@@ -126,7 +127,7 @@ final class Enrichment {
                 });
     }
 
-    /** An identifier that may have changed hands gets null. Sent again, its link would get the new holder. */
+    /** An identifier that may have changed hands gets null. Sent again, its link might get the new holder. */
     private CompletableFuture<?> check(TenantEntry tenant, List<Overtaken> links, EventResults.Part part) {
         if (links.isEmpty() || hasEnded) {
             return CompletableFuture.completedFuture(true);
@@ -153,10 +154,11 @@ final class Enrichment {
         part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
     }
 
-    /** An erased or expired identifier may be known again by now, as the next holder's of a phone number or a tablet. */
-    private static boolean wasLeftOut(Lead lead, Outcomes outcomes, EventResults.Part part, EventCursor links) {
+    /** A phone number or a tablet that was erased, expired or retracted before the link came may be its next holder's. */
+    private static boolean mayHavePassedOn(Lead lead, Outcomes outcomes, EventResults.Part part, EventCursor links) {
         int place = part.places().applyAsInt(lead.indexInBatch());
         return outcomes.status(place) == Status.ERASED
+                || (outcomes.metRetraction(place) && lead.identifier().kind() != Kind.LOGIN)
                 || isAmong(outcomes.erasedPlaces(place), lead, links)
                 || (outcomes.hasLeftOut() && outcomes.leftOut(place).contains(lead.identifier()));
     }

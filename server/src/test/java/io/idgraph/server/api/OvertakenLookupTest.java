@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code profiles=true}, other requests come between a link and its lookup. The real API is in front of a simulated cluster. */
 @ParameterizedClass
@@ -70,6 +69,26 @@ class OvertakenLookupTest {
         send(link("login:ann", EMAIL));
 
         assertNoId(stamp(link(EMAIL), () -> send(op("unlink", "login:ann", EMAIL), link("login:bob", EMAIL))));
+    }
+
+    @Test
+    void norIfItIsSentAgainAfterTheUnlink() {
+        String hers = link(PHONE, "cookie:c");
+        send(hers, op("unlink", PHONE, "cookie:c"), link("login:bob", PHONE));
+
+        JsonNode result = stamp(hers, () -> {});
+
+        assertThat(result.get("status").textValue()).isEqualTo("stale");
+        assertThat(result.get("profile_id").isNull()).as("%s", result).isTrue();
+    }
+
+    @Test
+    void butHerLoginStaysHersThen() {
+        String hers = link("login:ann", PHONE);
+        send(hers, op("unlink", "login:ann", PHONE), link("login:bob", PHONE));
+
+        assertThat(stamp(hers, () -> {}).get("profile_id").textValue())
+                .isEqualTo(profileOf("login:ann").id());
     }
 
     @Test
@@ -132,18 +151,6 @@ class OvertakenLookupTest {
             send(op("erase", "cookie:c"), link("login:bob", PHONE));
         }));
         assertThat(feedReads).hasValueGreaterThan(1);
-    }
-
-    @Test
-    @ExpectedToFail(value = "only an erasure leaves a floor", withExceptions = AssertionError.class)
-    void norIfItIsSentAgainAfterAnUnlink() {
-        String hers = link(PHONE, "cookie:c");
-        send(hers, op("unlink", PHONE, "cookie:c"), link("login:bob", PHONE));
-
-        JsonNode result = stamp(hers, () -> {});
-
-        assertThat(result.get("profile_id").textValue())
-                .isNotEqualTo(profileOf("login:bob").id());
     }
 
     @Test
