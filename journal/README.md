@@ -154,6 +154,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [running-totals](running-totals.md): counting memory without walking every tenant.
 - [planner-at-rest](planner-at-rest.md): why the planner never rested.
 - [rehearsal](rehearsal.md): the largest tenant and the mix on 16 machines.
+- [stalls](stalls.md): a window for a moving home's chunks, and time for a copy of cold history.
+- [full-size-0.6.0](full-size-0.6.0.md): the brief's size and peak on the release, and where the time goes.
 
 ## The log and the change feed
 
@@ -195,6 +197,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [duel](duel.md): the comparison with Valkey.
 - [duel-0.6.0](duel-0.6.0.md): the same after the first speed work for 0.6.0.
 - [floods-0.6.0](floods-0.6.0.md): overload, a slow node, a kill and a pause, on six nodes.
+- [flood-profile](flood-profile.md): a profile of floods, and what fills the old generation.
 
 ## Testing
 
@@ -241,6 +244,9 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [review-0.6.0-lease-and-clocks](review-0.6.0-lease-and-clocks.md): the lease on keys, wrong clocks and planned stops.
 - [review-0.6.0-upgrades](review-0.6.0-upgrades.md): mixed clusters, and the record of clients' requests under faults.
 - [review-0.6.0-stamping-and-stats](review-0.6.0-stamping-and-stats.md): stamping, catch-all groups, stats and the audit.
+- [review-0.6.0-changed-tests](review-0.6.0-changed-tests.md): five tests that had lost demands.
+- [review-0.6.0-release](review-0.6.0-release.md): 0.5.1's programs against the new nodes, the archive and the manual.
+- [review-0.6.0-last-changes](review-0.6.0-last-changes.md): stamping, lost removals, usage and moves.
 - [review-0.6.0-spread-writes](review-0.6.0-spread-writes.md): the tick, hedged drafts and late writes, under faults.
 - [review-0.6.0-overload](review-0.6.0-overload.md): skipped events, starved leaders and the warm-up.
 - [review-0.6.0-clocks-and-revert](review-0.6.0-clocks-and-revert.md): freed claims, unconfirmed clocks and changed tests.
