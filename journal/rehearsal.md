@@ -124,3 +124,21 @@ It all took 79 core-hours.
 
 **The question,** written before the machines were taken. Does one cell now keep the ack p99 of 250 ms with the mix at 250,000 events and 33,000 lookups a second, and which documented settings does that need?
 The stalls came from hosts that withhold cores and from the planner's answer to them, which one machine does not show. So it again takes one cell of 16 machines, with one driver on each of six more.
+
+**The answer: it passed in one round of four, and needs no setting.** The two rounds before [a moving home's chunks were sent ahead](stalls.md) missed, each for one episode of moves. The third met both waits, but no tenant moved in it.
+The fourth met them until its fault, and missed the ack p99 over its whole length. These hosts withheld 4 to 5% of the CPU, a third as much as last time, so the gain is not all the product's.
+
+The cell had 400 tenants, six of them spread, and 425 million identifiers, or 7.6 GB of tables on the median machine. All settings were as before, with the default `--beat`. Each round is one run, with single lookups.
+
+| Build | Timed | Ack p50, p99 | Lookup p99, and the echo's | What stalled it |
+|---|---|---|---|---|
+| a0420e38 | 110 s | 116, **2,063 ms** | 12, 11 ms | In one round the planner began two copies to one machine, and six moves of small tenants. The copies took 137 MB/s, about all of its link, and the p50 rose to 200 to 600 ms. Then three pauses of 2 s followed |
+| a0420e38 | 100 s | 110, **393** | 10, 11 | One small tenant's move, with a pause of 1.5 s |
+| 21142448d | 130 s | 100, **171** | 9, 9 | Nothing |
+| 481a235ae | 54 s before the fault | 105, **163** | 10, 10 | Nothing |
+| | All 230 s | 110, **477** | 16, 13 | The fault, and two changes of leaders with a p99 of 670 ms for 5 s. One small tenant moved, and did not show |
+
+In the last round the largest tenant's leader was destroyed. Writes resumed after 0.78 s, nothing was given up, and its seven replicas were rebuilt 94 s after the fault. All 400 tenants' counts were exact, in events too,
+and the replicas were found equal within 38 s.
+
+We first read the second round's stall as ten seconds long, from a table in steps of five and a planner that hears of a move late. By the second it was one pause. It all took 38 core-hours.
