@@ -196,6 +196,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [archive-limits](archive-limits.md): what a restore cannot tell from an archive.
 - [duel](duel.md): the comparison with Valkey.
 - [duel-0.6.0](duel-0.6.0.md): the same after the first speed work for 0.6.0.
+- [ten-minutes-at-800000](ten-minutes-at-800000.md): why that rate did not last: large profiles filled the heap.
 - [floods-0.6.0](floods-0.6.0.md): overload, a slow node, a kill and a pause, on six nodes.
 - [flood-profile](flood-profile.md): a profile of floods, and what fills the old generation.
 
