@@ -146,7 +146,6 @@ class HomeMoveTest {
 
     private void assertArrivedWhole() {
         cluster.world.runFor(3_000);
-        // The directory hears of it only with the next report of loads.
         for (String node : List.of("n0", "n1", "n2")) {
             assertThat(cluster.node(node).loads())
                     .filteredOn(shard -> shard.tenants().stream().anyMatch(part -> part.homeMoves() >= 0))
@@ -154,6 +153,9 @@ class HomeMoveTest {
                     .containsExactly(successor);
         }
         assertThat(profiles()).usingRecursiveComparison().isEqualTo(profilesBefore);
+        // The directory hears of it only with the next report of loads.
+        cluster.world.runFor(5_000);
+        assertThat(cluster.administration(leader).cachedTenant("t").home()).isEqualTo(successor);
     }
 
     private Object profiles() {

@@ -112,6 +112,7 @@ class GroupedRowsTest {
                 "no_match.%d",
                 "orphans %d",
                 "anonymous_%d",
+                "anon-%d",
                 "guest_4f%d",
                 "Default%d",
                 "user-unknown-%d"
