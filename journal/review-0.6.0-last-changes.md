@@ -16,6 +16,9 @@ A model that wrote none of them read them, and tried to break them on real nodes
 
 We feared a loop, in which a link that is sent again keeps its old position and so never gets its fields. It gets a new one.
 
+The fix of the sixth case came later. A shorter race on it gave no wrong ID, and a link that was resent after an `unlink` got `null`, also when another of its pairs was held.
+After a `hold` of its pair, or a `block` of its cookie, a resent link is `held` and gets the ID that its phone number has by then, which may be Bob's. We left that: every link from a shared browser looks the same, and those need their IDs.
+
 ## The others
 
 | Change | Trial | Result |
