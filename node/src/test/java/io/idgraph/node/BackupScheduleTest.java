@@ -7,15 +7,18 @@ import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.cluster.api.SavedSnapshot;
+import io.idgraph.cluster.api.SnapshotId;
 import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.platform.Problem;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -264,6 +267,27 @@ class BackupScheduleTest extends BackupFixture {
                 .allMatch(tenant -> await(archive.snapshots(id, tenant.lineage().id()))
                         .unfinished()
                         .isEmpty());
+    }
+
+    /** As when a leader with a right clock died in a snapshot, and one with a slow clock took the next. */
+    @Test
+    void anIdleTenantsLitterGoesThoughItIsDatedAfterItsSnapshot() {
+        TenantEntry tenant = cluster.put("t", 1);
+        long lineage = tenant.lineage().id();
+        long id = set(Duration.ofSeconds(30));
+        eventually(() -> snapshots(id, tenant).size() == 1);
+        long later = snapshots(id, tenant).getFirst().id().begunMillis() + 1;
+        await(archive.put(
+                ArchivePaths.parts(SnapshotId.begin(id, lineage, later, new Random(1))) + "0", new ByteWriter()));
+        assertThat(await(archive.snapshots(id, lineage)).unfinished()).hasSize(1);
+        controlLeader().kill();
+        cluster.startStopped();
+
+        eventually(() -> await(archive.snapshots(id, lineage)).unfinished().isEmpty());
+
+        SavedSnapshot newest = snapshots(id, tenant).getLast();
+        cluster.world.runFor(120_000);
+        assertThat(snapshots(id, tenant)).containsExactly(newest);
     }
 
     @Test

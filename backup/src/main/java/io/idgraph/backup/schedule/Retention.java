@@ -85,6 +85,13 @@ record Retention(long nowMillis, long keepMillis, boolean mayExpire) {
                         .anyMatch(later -> later.begunMillis() > unfinished.begunMillis() && ageOf(later) > keepMillis);
     }
 
+    /** Slow clocks may have dated every finished snapshot before it, and an idle tenant would get no other for a day. */
+    boolean needsOvertaking(SnapshotId unfinished, List<SavedSnapshot> saved) {
+        return mayExpire
+                && ageOf(unfinished) > periodMillis()
+                && saved.stream().allMatch(snapshot -> snapshot.id().begunMillis() <= unfinished.begunMillis());
+    }
+
     /** For a tenant that the cluster no longer has, and that may have lived on for a day after the snapshot. */
     boolean hasOutlived(SnapshotId snapshot) {
         return mayExpire && ageOf(snapshot) > keepMillis + DAY_MILLIS;

@@ -128,8 +128,7 @@ final class TenantBackup {
                 return Step.RESCUE;
             }
             // Without a sure time the new one would be as stale.
-            if (context.directory().sureMillis().isPresent()
-                    && retention.isStale(listing.saved(), home == null ? 0 : home.position())) {
+            if (context.directory().sureMillis().isPresent() && needsRenewal(listing, retention)) {
                 return Step.RENEW;
             }
         }
@@ -229,6 +228,11 @@ final class TenantBackup {
         return found.saved().isEmpty()
                 || needsNewStart
                 || (home != null && home.gapThrough() > found.saved().getLast().position());
+    }
+
+    private boolean needsRenewal(SnapshotListing found, Retention retention) {
+        return retention.isStale(found.saved(), home == null ? 0 : home.position())
+                || found.unfinished().stream().anyMatch(id -> retention.needsOvertaking(id, found.saved()));
     }
 
     private void note(SavedSnapshot taken) {
