@@ -52,3 +52,8 @@ That is the [known limit](bugs/copy-begins-again.md). In each, the next leader d
 † `wheneverTheVotersWriteTheirCheckpoints` tries seeds until one fails, so it does not depend on those four. `thatCostsOnlyOneMoreCopy` demands at most two on them. The case with one change of leader now has three seeds, and demands that the replica catches up.
 
 Our first tries found no failure in 120 timings and 440 seeds. They were wrong: each run waited for the last write of the one before, and so wrote nothing.
+
+## Tests on the real clock
+
+Five runs at a time shared eight cores, on a machine with a load of about 60 to 90. None failed: `KafkaStampTest` in 21 runs, and `ScratchWarmUpTest`, `FieldBenchTest`, `NodeProcessTest` and
+`OvertakenLookupTest` in 20 each. That was before the sixth case of [the wrong stamp](bugs/erased-link-gets-next-holders-id.md) was fixed. The first and the last then passed once more.
