@@ -77,7 +77,7 @@ function judgePick(found: Findings, past: Past, bid: Of<"pick">): void {
 function judgeStamps(found: Findings, past: Past, bid: Of<"stamp">): void {
   const results: Result[] = JSON.parse(bid.reply.text).results;
   bid.events.forEach(({ op, identifiers }, index) => {
-    const { position, profile_id: id, profile_of: of, version } = results[index] ?? {};
+    const { status, position, profile_id: id, profile_of: of, version } = results[index] ?? {};
     if (op !== "link" || position === undefined || id === undefined) {
       found.count(op === "link" && position !== undefined ? "links without a stamp" : "other events");
       return;
@@ -85,7 +85,9 @@ function judgeStamps(found: Findings, past: Past, bid: Of<"stamp">): void {
     const wanted = strongest(identifiers.filter((identifier) => identifier !== PLACEHOLDER)) ?? "";
     const evidence = () => ({ identifiers, result: results[index], wanted, tenant: bid.tenant });
     if (id === null) {
-      const isExcused = past.mayHavePassedOn(wanted, position, past.receivedBy(bid.reply.ended));
+      const isRetracted = status === "stale" || (status === "held" && past.hasRetractedPair(identifiers, position));
+      const isExcused =
+        (isRetracted && rankOf(wanted) > 0) || past.mayHavePassedOn(wanted, position, past.receivedBy(bid.reply.ended));
       found.require("null stamp", of === wanted && isExcused, evidence);
       return;
     }

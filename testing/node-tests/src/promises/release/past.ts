@@ -2,6 +2,7 @@ import type { Change } from "../api.js";
 import { hashed, normalise, typeOf } from "../identifiers.js";
 import { times } from "../random.js";
 import { type History, resultsOf } from "../record/history.js";
+import { ALIAS } from "./regulars.js";
 
 /** Values that each hold from a position on. */
 class Timelines<Value> {
@@ -38,6 +39,7 @@ export function keyOf(identifier: string): string {
 export class Past {
   readonly isSpread: boolean;
   private readonly splits: Change[];
+  private readonly unlinks: { position: number; keys: string[] }[];
   private readonly owners = new Timelines<{ id: string; spelling: string } | undefined>();
   private readonly everIn = new Map<string, Set<string>>();
   private readonly versions = new Timelines<number>();
@@ -60,6 +62,9 @@ export class Past {
       }
     }
     this.splits = changes.filter(({ kind }) => kind === "split");
+    this.unlinks = log.flatMap((entry) =>
+      entry.op === "unlink" ? [{ position: entry.position, keys: entry.identifiers.map(keyOf) }] : [],
+    );
     // A repair has no time of receipt, and comes after the entry before it.
     let last = 0;
     const receipts = log.map(({ position, received_at: time }) => {
@@ -107,6 +112,15 @@ export class Past {
     const isItsOwn = ({ position, from }: Change) =>
       position > after && position <= until && from.some((id) => ids.has(id));
     return ids.size > 1 && this.splits.some(isItsOwn);
+  }
+
+  /** Whether an unlink before that position named two of them, or an alias among them. */
+  hasRetractedPair(identifiers: string[], before: number): boolean {
+    const named = new Set(identifiers.map(keyOf));
+    return this.unlinks.some(({ position, keys }) => {
+      const shared = position < before ? keys.filter((key) => named.has(key)) : [];
+      return shared.length > 1 || shared.some((key) => typeOf(key) === ALIAS);
+    });
   }
 
   /** The highest position whose event had been received by that time. */

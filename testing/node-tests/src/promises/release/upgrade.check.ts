@@ -5,7 +5,7 @@ import { awaitCallsUnderWay, send } from "../http.js";
 import { forceCheckpoints, loseDisk, pause, restart, tenantOn } from "../nodes/faults.js";
 import { LAUNCHER, Nodes, succeeded } from "../nodes/nodes.js";
 import { below } from "../random.js";
-import { crowd, forest } from "../record/traffic.js";
+import { crowd, lobes } from "../record/traffic.js";
 import { Trial } from "../trial.js";
 import { auditCase } from "./audit-case.js";
 import { Auditor } from "./auditor.js";
@@ -33,7 +33,7 @@ test("four nodes of the last release are upgraded under load, and fail meanwhile
   const tenants = [
     await trial.addTenant(beside, {}, withRepeats(crowd())),
     await trial.addTenant("old-spread", { partitions: 4 }, withRepeats(crowd())),
-    await trial.addTenant("old-giant", { partitions: 2, max_profile_size: 5000 }, forest()),
+    await trial.addTenant("old-giant", { partitions: 2, max_profile_size: 10_000 }, lobes(), 600),
   ];
   await nodes.ask("/v1/tenants/steady-whole", { method: "PUT", body: {} });
   await nodes.ask("/v1/tenants/steady-spread", { method: "PUT", body: { partitions: 3 } });
@@ -77,7 +77,11 @@ test("four nodes of the last release are upgraded under load, and fail meanwhile
       context.diagnostic(`the first finalize gave ${reply.status}`);
       // The manual says that each log then gets a policy entry, which no client has asked for.
       for (const clients of tenants) {
-        clients.record({ node: other, question: { kind: "policy", change: {} }, reply: { ...reply, status: 0 } });
+        clients.record({
+          node: other,
+          question: { kind: "policy", change: { alias_types: [] } },
+          reply: { ...reply, status: 0 },
+        });
       }
       await nodes.awaitHealth();
       await succeeded(nodes.operate(other, "upgrade", "finalize"));
