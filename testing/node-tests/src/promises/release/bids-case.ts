@@ -76,7 +76,8 @@ function judgePick(found: Findings, past: Past, bid: Of<"pick">): void {
 /** The lookup comes after the write, so it shows the link's position or, if the profile has changed since, that change. */
 function judgeStamps(found: Findings, past: Past, bid: Of<"stamp">): void {
   const results: Result[] = JSON.parse(bid.reply.text).results;
-  bid.events.forEach(({ op, identifiers }, index) => {
+  bid.events.forEach((event, index) => {
+    const { op, identifiers } = event;
     const { status, position, profile_id: id, profile_of: of, version } = results[index] ?? {};
     if (op !== "link" || position === undefined || id === undefined) {
       found.count(op === "link" && position !== undefined ? "links without a stamp" : "other events");
@@ -85,9 +86,9 @@ function judgeStamps(found: Findings, past: Past, bid: Of<"stamp">): void {
     const wanted = strongest(identifiers.filter((identifier) => identifier !== PLACEHOLDER)) ?? "";
     const evidence = () => ({ identifiers, result: results[index], wanted, tenant: bid.tenant });
     if (id === null) {
-      const isRetracted = status === "stale" || (status === "held" && past.hasRetractedPair(identifiers, position));
+      const isStale = status === "stale" || (status === "held" && past.mayBeStale(event, position));
       const isExcused =
-        (isRetracted && rankOf(wanted) > 0) || past.mayHavePassedOn(wanted, position, past.receivedBy(bid.reply.ended));
+        (isStale && rankOf(wanted) > 0) || past.mayHavePassedOn(wanted, position, past.receivedBy(bid.reply.ended));
       found.require("null stamp", of === wanted && isExcused, evidence);
       return;
     }

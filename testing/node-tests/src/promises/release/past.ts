@@ -1,4 +1,4 @@
-import type { Change } from "../api.js";
+import type { Change, Event, Op } from "../api.js";
 import { hashed, normalise, typeOf } from "../identifiers.js";
 import { times } from "../random.js";
 import { type History, resultsOf } from "../record/history.js";
@@ -39,7 +39,7 @@ export function keyOf(identifier: string): string {
 export class Past {
   readonly isSpread: boolean;
   private readonly splits: Change[];
-  private readonly unlinks: { position: number; keys: string[] }[];
+  private readonly events: { position: number; op: Op; ts: number; keys: string[] }[];
   private readonly owners = new Timelines<{ id: string; spelling: string } | undefined>();
   private readonly everIn = new Map<string, Set<string>>();
   private readonly versions = new Timelines<number>();
@@ -62,8 +62,10 @@ export class Past {
       }
     }
     this.splits = changes.filter(({ kind }) => kind === "split");
-    this.unlinks = log.flatMap((entry) =>
-      entry.op === "unlink" ? [{ position: entry.position, keys: entry.identifiers.map(keyOf) }] : [],
+    this.events = log.flatMap((entry) =>
+      entry.op === "policy"
+        ? []
+        : [{ position: entry.position, op: entry.op, ts: entry.ts, keys: entry.identifiers.map(keyOf) }],
     );
     // A repair has no time of receipt, and comes after the entry before it.
     let last = 0;
@@ -114,12 +116,13 @@ export class Past {
     return ids.size > 1 && this.splits.some(isItsOwn);
   }
 
-  /** Whether an unlink before that position named two of them, or an alias among them. */
-  hasRetractedPair(identifiers: string[], before: number): boolean {
-    const named = new Set(identifiers.map(keyOf));
-    return this.unlinks.some(({ position, keys }) => {
+  /** Whether a pair of the link can be stale. So is an alias's second pair, which keeps only its mark, at or below that mark. */
+  mayBeStale(link: Event, before: number): boolean {
+    const named = new Set(link.identifiers.map(keyOf));
+    return this.events.some(({ position, op, ts, keys }) => {
       const shared = position < before ? keys.filter((key) => named.has(key)) : [];
-      return shared.length > 1 || shared.some((key) => typeOf(key) === ALIAS);
+      const [hasPair, hasAlias] = [shared.length > 1, shared.some((key) => typeOf(key) === ALIAS)];
+      return op === "unlink" ? hasPair || hasAlias : op === "link" && hasPair && hasAlias && ts >= (link.ts ?? 0);
     });
   }
 
