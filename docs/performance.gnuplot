@@ -1,33 +1,31 @@
 # Draws performance.svg from performance.csv: cd docs && gnuplot performance.gnuplot
 # The background is opaque, so that the plot is legible on a dark page too.
-set terminal svg size 900,330 font "sans-serif,14" background "white"
+set terminal svg size 900,300 font "sans-serif,14" background "white"
 set output "performance.svg"
 set datafile separator comma columnheaders
-set datafile missing NaN
 set border 3
 set tics nomirror
-set grid ytics
-set xtics 200
+set ytics scale 0
+set grid xtics
 set xrange [0:*]
-set xlabel "Thousand events a second"
-set offsets 0, 20, 0, 0
-set key bottom left reverse Left samplen 2
-set style data linespoints
-set linetype 1 linecolor "#0969da" linewidth 2.5 pointtype 7 pointsize 0.7
-set linetype 2 linecolor "#bc4c00" linewidth 2.5 pointtype 5 pointsize 0.7 dashtype 2
+set yrange [3.6:-0.6]
+set style fill solid noborder
+set pointintervalbox 0
+unset key
 
 array titles[3] = ["Server CPU for an event, µs", "p99 to acknowledge, ms", "p99 to look up, ms"]
-set multiplot layout 1,3 title \
-    "Crossed points did not keep up: idgraph saved 395,000 a second, and Valkey fell seconds behind"
-set yrange [0:*]
+array steps[3] = [5, 50, 4]
+name(text) = panel == 1 ? text : ""
+set multiplot layout 1,3 margins 0.19, 0.98, 0.12, 0.72 spacing 0.04 \
+    title "400,000 events a second on six nodes of two cores: the median and range of three runs"
 do for [panel = 1:3] {
+    median = 3 * panel - 1
     set title titles[panel]
-    plot for [name in "idgraph Valkey"] "performance.csv" \
-        using ($1 / 1000):(strcol(2) eq name ? column(panel + 2) : NaN) title name, \
-        "" using ($1 / 1000):(strcol(6) eq "no" ? column(panel + 2) : NaN) \
-        with points pointtype 2 pointsize 1.6 linewidth 1.5 linecolor "black" notitle
-    set logscale y
-    set yrange [1:*]
-    unset key
+    set xtics steps[panel]
+    plot "performance.csv" \
+        using (column(median)):0:(0):(column(median)):($0 - 0.32):($0 + 0.32):($0 == 0 ? 0xe8a06b : 0x6cb0f5) \
+            :ytic(name(strcol(1))) with boxxyerror linecolor rgb variable, \
+        "" using (column(median)):0:(column(median + 1)):(column(median + 2)) \
+            with xerrorbars pointtype -1 linewidth 1.5 linecolor "black"
 }
 unset multiplot
