@@ -63,10 +63,10 @@ The counts cover both sets: 1,251,212 calls, counted once for each modelled tena
 | `types` and `limit` list the right members | Held | 26,614 lists, 19,546 with a limit, 9,952 rankings |
 | A key with types sees no other, and cannot export or list | Held | 10,625 lists, 1,399 refusals |
 | `pick` | Held | 18,462, of which 508 had a stronger unknown identifier |
-| `profiles=true` names the strongest, and never a stranger's ID | Held | 51,972 stamps and 230 nulls; 1,532 suppressed logins had none |
+| `profiles=true` gives the strongest identifier's ID, at or after the link | Held | 51,972 stamps and 230 nulls; 1,532 suppressed logins had none |
 | Stats are exact at `as_of` | Held | 1,311. Of held pairs only the sum was compared |
 | The audit has each call, outlasts kills, purges and deletions, and has no identifier | Held | 2,361 answered calls, 10,992 entries, 44,517 lines of files |
-| `./idgraph faults` | No violation in its first 17 faults of 20 | Adds one-way cuts, narrow links, starvation and damaged disks |
+| `./idgraph faults` | Passed | All 20 faults, with 7,402,186 events. It adds one-way cuts, narrow links, starvation and damaged disks |
 
 ## What the manual lacked
 
