@@ -212,6 +212,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [admitted-faults](admitted-faults.md): what became of the known faults of 0.3.0.
 - [promises-0.5.0](promises-0.5.0.md): each promise of 0.5.0, what checks it, and the verdict.
 - [promises-0.5.1](promises-0.5.1.md): the same for 0.5.1.
+- [promises-0.6.0](promises-0.6.0.md): the same for 0.6.0.
 - [promises-compared](promises-compared.md): the promises of 0.3.0 against those of 0.4.0.
 - [changed-tests](changed-tests.md): the tests that changed in 0.4.0.
 - [eased-tests](eased-tests.md): the tests that 0.5.0 eased or removed, and their demands now.

@@ -19,16 +19,27 @@ const FAST_PATHS = [
   "repeats_hinted_total",
 ];
 
-/** Two nodes without which one of these tenants has no majority, and the tenants that still have one on every shard. */
-async function splitByOutage(nodes: Nodes, tenants: Clients[]): Promise<{ victims: number[]; spared: Clients[] }> {
+/** By tenant, each shard that has been its home. The history from before a move stays there. */
+type Homes = Map<Clients, Set<number>>;
+
+async function noteHomes(nodes: Nodes, homes: Homes): Promise<void> {
+  for (const [{ tenant }, shards] of homes) {
+    shards.add((await nodes.tenant(tenant)).home);
+  }
+}
+
+/** Two nodes without which one of these tenants has no majority, and the tenants that still have one for all their data. */
+async function splitByOutage(nodes: Nodes, homes: Homes): Promise<{ victims: number[]; spared: Clients[] }> {
+  await noteHomes(nodes, homes);
+  const tenants = [...homes.keys()];
   const { shards } = await nodes.view();
   const infos = await Promise.all(tenants.map(({ tenant }) => nodes.tenant(tenant)));
   const splits = nodes.all().flatMap((first) =>
     times(first, (second) => {
       const stopped = shards.filter(({ replicas }) => [first, second].every((at) => replicas.includes(`node-${at}`)));
-      const isSpared = (index: number) =>
-        !stopped.some(({ id }) => id === infos[index]?.home || infos[index]?.shards.includes(id));
-      return { victims: [first, second], spared: tenants.filter((_, index) => isSpared(index)) };
+      const isSpared = (clients: Clients, index: number) =>
+        !stopped.some(({ id }) => homes.get(clients)?.has(id) || infos[index]?.shards.includes(id));
+      return { victims: [first, second], spared: tenants.filter(isSpared) };
     }),
   );
   const split = splits.find(({ spared }) => spared.length > 1 && spared.length < tenants.length - 1);
@@ -49,8 +60,11 @@ test("five nodes through faults while each takes small writes for hundreds of te
     modelled.push(await trial.addTenant(name, { partitions }, index % 5 === 0 ? crowd() : villages(index % 2 === 0)));
   }
   const senders = (): Sender[] => [...tallies, ...modelled.filter(() => chance(0.05))];
-  const strike = (name: string, harm: () => Promise<unknown>) =>
-    trial.step(name, () => duringSurge(trial.access, senders, harm));
+  const homes: Homes = new Map(modelled.map((clients) => [clients, new Set()]));
+  const strike = async (name: string, harm: () => Promise<unknown>) => {
+    await noteHomes(nodes, homes);
+    await trial.step(name, () => duringSurge(trial.access, senders, harm));
+  };
 
   await strike("a surge with no fault", () => sleep(3000));
   for (const node of nodes.all()) {
@@ -70,7 +84,7 @@ test("five nodes through faults while each takes small writes for hundreds of te
     await nodes.up();
   });
   await trial.step("two nodes die, and the tenants that keep a majority are served", async () => {
-    const { victims, spared } = await splitByOutage(nodes, modelled);
+    const { victims, spared } = await splitByOutage(nodes, homes);
     await duringSurge(trial.access, senders, () => nodes.kill(...victims));
     await trial.whileServing(victims, () => sleep(9000), spared);
     await nodes.up();
