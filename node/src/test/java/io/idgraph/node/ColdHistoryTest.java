@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes that have left a shard's blocks, and so its checkpoints. */
 class ColdHistoryTest {
@@ -199,6 +200,29 @@ class ColdHistoryTest {
         write(shop, 30);
 
         assertKeptWholeAfter(shop, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "history does not move with the home", withExceptions = AssertionError.class)
+    void andWhileThatIsStalled() {
+        write(shop, 1);
+        int other = shop.home() % 3 + 1;
+        cluster.moveHome(shop, other, List.of(other));
+        for (String node : GrownClusterFixture.NEWCOMERS) {
+            cluster.world.addMachine(node);
+            cluster.start(node);
+        }
+        cluster.world.runFor(60_000);
+        wishFor(60, GrownClusterFixture.NEWCOMERS);
+        cluster.wish(new ReplicasWanted(other, List.of("n0", "n1", "n2")));
+        cluster.world.runFor(20_000);
+        Stream.of("n4", "n5").forEach(node -> cluster.world.machine(node).kill());
+        cluster.world.runFor(5_000);
+        write(shop, 1);
+        pageAfter(shop, changedAt.get(shop).get(PER_WRITE)); // What came after the move is served.
+
+        assertThat(cluster.failureOf("n0", service -> service.changes(shop, 0, 1)))
+                .isNull();
     }
 
     @Test

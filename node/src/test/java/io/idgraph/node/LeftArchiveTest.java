@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key that is revoked after its cluster has left an archive does not come back from there unasked. */
 class LeftArchiveTest {
@@ -116,6 +117,17 @@ class LeftArchiveTest {
         RestoreFixture next = heir.elsewhere();
         assertThat(next.failureOf(ALL)).contains("went on without", "--yes");
         next.restore(withYes(ALL));
+    }
+
+    @Test
+    void anHeirWithoutAnArchiveRestoresOneTenantAfterAnother() {
+        assertThat(failureOfSecondRestore(false)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "with no folder of its own, it cannot know its mark", withExceptions = AssertionError.class)
+    void alsoIfItHasRestoredFromAnotherUrl() {
+        assertThat(failureOfSecondRestore(true)).isNull();
     }
 
     @Test
@@ -226,6 +238,20 @@ class LeftArchiveTest {
                 .cluster();
         var late = new Archives(source.cluster.world.addMachine("late").start(), () -> BackupSetting.NONE);
         source.cluster.world.await(late.open(URL).put(ArchivePaths.closed(folder), new ByteWriter()), 10_000);
+    }
+
+    private static String failureOfSecondRestore(boolean readsAnotherFirst) {
+        var keyless = new RestoreFixture();
+        keyless.tenant("shop", 1);
+        keyless.tenant("blog", 1);
+        keyless.archive();
+        RestoreFixture heir = keyless.elsewhere();
+        if (readsAnotherFirst) {
+            keyless.store().copyTo(heir.cluster.world.store("/another"));
+            heir.restore(RestoreRequest.ofOne("/another", "shop", END, "copy", 0));
+        }
+        heir.restore(RestoreFixture.one("shop", null, 0));
+        return heir.failureOf(RestoreFixture.one("blog", null, 0));
     }
 
     private static void moveArchive(RestoreFixture at) {

@@ -11,13 +11,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
+import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
+import io.idgraph.platform.GroupCommit;
+import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Method;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -73,6 +77,36 @@ class MemorySharesTest {
 
         // A spread tenant also has lookup entries, which are not on the heap. Counted once, all would reach 15 MiB.
         assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
+    }
+
+    /** The share is that of the alert in {@code deploy/alerts.yml}. */
+    @Test
+    @ExpectedToFail(value = "the gauges know only the tables' limit", withExceptions = AssertionError.class)
+    void theGaugesWarnBeforeProfilesOfAHundredMembersFillTheHeap() {
+        ShardSettings usual = ShardSettings.defaults();
+        var smallHeap = new ShardSettings(
+                usual.eventsKept(),
+                usual.coldHours(),
+                usual.workPerTurn(),
+                usual.epochEventsMax(),
+                usual.chunkBytes(),
+                MEMORY_BYTES / 10,
+                usual.localQuestionBytes(),
+                usual.busyEpochBytes(),
+                usual.lowGiantLine(),
+                usual.copiedProfileSizeMax());
+        var cluster = new TestCluster(
+                new NodeSettings(
+                        ReplicationSettings.defaults(),
+                        ControlSettings.defaults(),
+                        smallHeap,
+                        GroupCommit.Settings.DEFAULT),
+                MEMORY_BYTES);
+
+        sendUntilRefused(cluster, cluster.put("shop", 1), 200, i -> link(1, "login:" + i / 100, cookie(i)));
+
+        assertThat((double) graphBytes(cluster) / cluster.node("n0").graphBytesMax())
+                .isGreaterThan(0.76);
     }
 
     @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code profiles=true}, other requests come between a link and its lookup. The real API is in front of a simulated cluster. */
 @ParameterizedClass
@@ -173,6 +174,19 @@ class OvertakenLookupTest {
 
         assertThat(result.get("profile_id").textValue())
                 .isEqualTo(profileOf("login:ann").id());
+    }
+
+    @Test
+    @ExpectedToFail(value = "any split that changes its ID may be a handover", withExceptions = AssertionError.class)
+    void aBrowserThatIsSplitOffAndGoesToNobodyGetsAStamp() {
+        send(link("login:ann", "cookie:c"));
+        String hers = profileOf("login:ann").id();
+
+        JsonNode result = stamp(link("cookie:c"), () -> send(op("unlink", "login:ann", "cookie:c")));
+
+        assertThat(result.get("profile_id").textValue())
+                .as("%s", result)
+                .isIn(hers, profileOf("cookie:c").id());
     }
 
     @Test
