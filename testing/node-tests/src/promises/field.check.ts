@@ -19,26 +19,15 @@ const FAST_PATHS = [
   "repeats_hinted_total",
 ];
 
-/** By tenant, each shard that has been its home. The history from before a move stays there. */
-type Homes = Map<Clients, Set<number>>;
-
-async function noteHomes(nodes: Nodes, homes: Homes): Promise<void> {
-  for (const [{ tenant }, shards] of homes) {
-    shards.add((await nodes.tenant(tenant)).home);
-  }
-}
-
 /** Two nodes without which one of these tenants has no majority, and the tenants that still have one for all their data. */
-async function splitByOutage(nodes: Nodes, homes: Homes): Promise<{ victims: number[]; spared: Clients[] }> {
-  await noteHomes(nodes, homes);
-  const tenants = [...homes.keys()];
+async function splitByOutage(nodes: Nodes, tenants: Clients[]): Promise<{ victims: number[]; spared: Clients[] }> {
   const { shards } = await nodes.view();
   const infos = await Promise.all(tenants.map(({ tenant }) => nodes.tenant(tenant)));
   const splits = nodes.all().flatMap((first) =>
     times(first, (second) => {
       const stopped = shards.filter(({ replicas }) => [first, second].every((at) => replicas.includes(`node-${at}`)));
-      const isSpared = (clients: Clients, index: number) =>
-        !stopped.some(({ id }) => homes.get(clients)?.has(id) || infos[index]?.shards.includes(id));
+      const isSpared = ({ homesSeen }: Clients, index: number) =>
+        !stopped.some(({ id }) => homesSeen.has(id) || id === infos[index]?.home || infos[index]?.shards.includes(id));
       return { victims: [first, second], spared: tenants.filter(isSpared) };
     }),
   );
@@ -60,11 +49,8 @@ test("five nodes through faults while each takes small writes for hundreds of te
     modelled.push(await trial.addTenant(name, { partitions }, index % 5 === 0 ? crowd() : villages(index % 2 === 0)));
   }
   const senders = (): Sender[] => [...tallies, ...modelled.filter(() => chance(0.05))];
-  const homes: Homes = new Map(modelled.map((clients) => [clients, new Set()]));
-  const strike = async (name: string, harm: () => Promise<unknown>) => {
-    await noteHomes(nodes, homes);
-    await trial.step(name, () => duringSurge(trial.access, senders, harm));
-  };
+  const strike = (name: string, harm: () => Promise<unknown>) =>
+    trial.step(name, () => duringSurge(trial.access, senders, harm));
 
   await strike("a surge with no fault", () => sleep(3000));
   for (const node of nodes.all()) {
@@ -84,8 +70,12 @@ test("five nodes through faults while each takes small writes for hundreds of te
     await nodes.up();
   });
   await trial.step("two nodes die, and the tenants that keep a majority are served", async () => {
-    const { victims, spared } = await splitByOutage(nodes, homes);
-    await duringSurge(trial.access, senders, () => nodes.kill(...victims));
+    // The surge takes seconds to build up, and can itself move tenants. So they are chosen at its height.
+    const { victims, spared } = await duringSurge(trial.access, senders, async () => {
+      const split = await splitByOutage(nodes, modelled);
+      await nodes.kill(...split.victims);
+      return split;
+    });
     await trial.whileServing(victims, () => sleep(9000), spared);
     await nodes.up();
   });

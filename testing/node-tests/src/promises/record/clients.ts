@@ -19,6 +19,8 @@ const INVALID: Event = { op: "link", id: "invalid", ts: 1, identifiers: [] };
  * follows the routes.
  */
 export class Clients implements Sender {
+  /** The history from before a move stays on a former home. */
+  readonly homesSeen = new Set<number>();
   private readonly nodes: Nodes;
   private exchanges: Exchange[] = [];
   private readonly unacknowledged: Event[][] = [];
@@ -88,6 +90,9 @@ export class Clients implements Sender {
     }
     if (exchange.question.kind === "resolve" && exchange.reply.status === 200) {
       this.profileIds.push(JSON.parse(exchange.reply.text).profile_id);
+    }
+    if (exchange.question.kind === "tenant" && exchange.reply.status === 200) {
+      this.homesSeen.add(JSON.parse(exchange.reply.text).home);
     }
     return exchange;
   }

@@ -12,11 +12,11 @@ const MOST_IN_FLIGHT = 48;
  * Posts requests for hundreds of tenants to every node by a timetable, and does the harm once each node has saved a whole
  * second of them at the rate of the beat.
  */
-export async function duringSurge(
+export async function duringSurge<Outcome>(
   access: Access,
   senders: () => Sender[],
-  harm: () => Promise<unknown>,
-): Promise<void> {
+  harm: () => Promise<Outcome>,
+): Promise<Outcome> {
   let isOver = false;
   const collectors = access.nodes.all().map((node) => {
     const saves: { time: number; batches: number }[] = [];
@@ -40,7 +40,7 @@ export async function duringSurge(
   });
   try {
     await eventually("every node to reach the beat", async () => collectors.every(({ rate }) => rate() > BEAT_RATE));
-    await harm();
+    return await harm();
   } finally {
     isOver = true;
     await Promise.all(collectors.map(({ done }) => done));
