@@ -95,6 +95,7 @@ function judgeStamps(found: Findings, past: Past, bid: Of<"stamp">): void {
     const at = Math.max(position, version ?? 0);
     const isRight = of === wanted && id === past.profileOf(wanted, at) && version === past.versionOf(id, at);
     found.require("stamp", isRight, evidence);
+    found.require("stale stamp", status !== "stale" || rankOf(wanted) === 0, evidence);
   });
 }
 
@@ -159,6 +160,7 @@ const FORGERIES: Case<Bids>["forgeries"] = [
   ["pick", edit("pick", /"matched":"[^"]*"/, '"matched":null')],
   ["stamp", edit("stamp", /"version":\d+/, '"version":1')],
   ["stamp", edit("stamp", /"profile_of":"login/, '"profile_of":"cookie')],
+  ["stale stamp", edit("stamp", /"status":"applied"/g, '"status":"stale"')],
   ["null stamp", edit("stamp", /"profile_id":"\w+"/, '"profile_id":null')],
   ["stats", edit("stats", /"cookie":/, '"cookie":1')],
   ["forbidden", ({ bids }) => ({ bids: bids.flatMap((bid) => (bid.kind === "forbidden" ? [allowed(bid)] : [])) })],

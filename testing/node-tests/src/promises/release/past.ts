@@ -116,14 +116,20 @@ export class Past {
     return ids.size > 1 && this.splits.some(isItsOwn);
   }
 
-  /** Whether a pair of the link can be stale. So is an alias's second pair, which keeps only its mark, at or below that mark. */
+  /**
+   * Whether a pair of the link can be stale. That takes an unlink, or an alias's second pair, which keeps only its mark. Either
+   * mark is the time of an earlier event, and stops no newer link.
+   */
   mayBeStale(link: Event, before: number): boolean {
     const named = new Set(link.identifiers.map(keyOf));
-    return this.events.some(({ position, op, ts, keys }) => {
+    const earlier = this.events.flatMap(({ position, op, ts, keys }) => {
       const shared = position < before ? keys.filter((key) => named.has(key)) : [];
       const [hasPair, hasAlias] = [shared.length > 1, shared.some((key) => typeOf(key) === ALIAS)];
-      return op === "unlink" ? hasPair || hasAlias : op === "link" && hasPair && hasAlias && ts >= (link.ts ?? 0);
+      return hasPair || hasAlias ? [{ op, isAliasPair: hasPair && hasAlias, isAsNew: ts >= (link.ts ?? 0) }] : [];
     });
+    return earlier.some(({ op }) => op === "unlink")
+      ? earlier.some(({ isAsNew }) => isAsNew)
+      : earlier.some(({ op, isAliasPair, isAsNew }) => op === "link" && isAliasPair && isAsNew);
   }
 
   /** The highest position whose event had been received by that time. */
