@@ -36,3 +36,51 @@ Five more restores were refused, for an older reason. Once a cluster without an 
 - **`HomeMoveTest`** now asks each replica where the home is. That is stricter, since it also shows that no other shard has kept one. But nothing demanded any longer that the directory hears of the move. That check is back, after the five seconds that a report may take.
 - **`GroupedRowsTest`** no longer takes a lone `anon-17` or `guest_4f2` for a true ID. That is a decision about the product, and a sound one: a refusal is loud and has a remedy, while a merge of strangers is silent. Eleven such names must still be believed, and `anon-` is now among those cases.
   The second change only adds cases. Its price is that a catch-all of two letters and a number, such as `NA-0`, passes as `DE-89` does.
+
+## Purges across an upgrade
+
+[One starved run](promises-0.6.0.md#failed-runs) saw no purge within 90 seconds after an upgrade. We upgraded three real nodes of 0.5.1 one at a time, and finalized.
+They had a whole and a spread tenant with `purge_after_hours` 0, light traffic, and an archive that kept 30 seconds. Their six cores also ran part of CI.
+
+| Erased | People | Seconds until `purged_to` passed her | And `archive_purged_to` |
+|---|---|---|---|
+| On 0.5.1, up to the first restart | 4 | 20 to 21 | 93 to 97 |
+| While a node was down, or after it was upgraded | 12 | 19 to 28 | 88 to 96 |
+| Just before, during and after the finalize, and later | 8 | 20 to 23 | 88 to 96 |
+| Then in new tenants, beside constant erasures and deletions of tenants, just before and after a kill of all nodes | 4 | 21 to 23 | Not awaited |
+
+Each time we searched the raw bytes of all files for her login and cookie. They were in two or three of the nodes' files before, and in none once `purged_to` had passed. The same held for the archive.
+The search still found all 24 people who were sent beside the first 24, and not erased. It looked only for plain values.
+
+**So an upgrade holds up no purge.** The last row imitates the failed run, but not its starvation, which remains the likely cause and is not proven. There a restart of all nodes took 142 seconds, against 6 here.
+A purge needs every node to rewrite its files, and a node rests three times as long as its last rewrite took.
+
+## Judges that changed after a failure
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `field` [counts former homes](bugs/spared-tenant-had-moved.md) | Yes. The record shows the move at 193 s, and the stop of the former home at 206 s | Yes, but it could still fail by chance: see below |
+| A `null` stamp after a retraction, or for a stale alias pair | Yes, since the product's last fixes. The manual says so now | **No.** It allowed that `null` without demanding it, and any earlier `unlink` excused a held link of any time. Now a stale link without a login must get `null`, and a held one is excused only if an earlier event is as new |
+| A spread tenant's ranking may use later sightings | It asked for more than the product gives, and the manual was narrowed to match | As strict as that allows. Whole tenants and members are still judged at `as_of` |
+| `upgrade` expects `alias_types` in the finalize's entry | Yes | Yes |
+| `upgrade` sends `lobes` in place of `forest` | Yes. It demands a split that moves over 1,024 members, which a tree of 1,500 gives only by luck | Yes. No judge changed, and the giant has 3,600 members. That tenant gets a quarter as many calls, as in `load` |
+| `upgrade` no longer waits for a purge | No time is promised | **No,** and it was left so. The trial above stands in for it in this release only |
+
+`field` chose its tenants before the surge, which took 12 seconds to build up and can itself move tenants. It also noted homes only between steps, and so could miss one.
+It now chooses just before the kill, and counts every home that the tenant's clients have read: 361 readings in the failed record, with both homes.
+A move that is under way at that very moment can still fail it. We found no timer that spares a quick run, since a move needs only a hot node. We did not run `field`.
+
+The stricter judge of stamps passed 14,352 IDs and 70 nulls from three real nodes without faults, and noticed a new forgery.
+
+## The snapshot that overtakes unfinished parts
+
+We read [that fix](bugs/litter-outlasts-a-slow-snapshot.md), ran nothing for it, and could not refute it.
+
+- **It is not endless.** It acts only on a sure time, so the new snapshot is dated after the parts, and that ends the need at once. Attempts that fail are paced as before, down to one a minute.
+- **It can take one needless snapshot,** if the listing caught another while that was under way. Its ID stays among the unfinished until the next listing. With a `--keep` of a day or more the daily one is due by then anyway.
+- **Nothing expires early.** The rule is unchanged: an older snapshot goes only once its successor has left the window, and has been read back whole.
+
+## A correction
+
+The five refused restores [above](#the-others) had a narrower cause. A cluster without an archive takes the first URL that it restores from as its own, for reading, and restores any number of tenants from there.
+That cluster had first read other URLs. `LeftArchiveTest` has both cases.
