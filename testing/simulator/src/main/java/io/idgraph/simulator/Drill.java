@@ -400,7 +400,7 @@ final class Drill {
         Map<String, Memory> archived = rememberForLoss();
         fleet.stopAll();
         expectLoss(archived);
-        cluster.foundAgain();
+        fleet.withoutRestarts(cluster::foundAgain); // It starts machines to format them, and no node runs there.
         long wrongByMillis = choose(List.of(0L, -3_600_000L, 86_400_000L));
         cluster.nodes().forEach(node -> node.machine().jumpWallClock(wrongByMillis));
         fleet.startSoon(cluster.nodes());

@@ -213,9 +213,30 @@ final class Losses {
                 || cluster.nodes().stream().anyMatch(node -> node.hasLostPowerSince(firstDestroyedAtMillis))) {
             world.schedule(OPERATOR_MILLIS / 2, this::vouchForHonestDisks);
             world.schedule(OPERATOR_MILLIS, () -> {
+                stopStraySeeds();
                 acceptLossIfDue();
                 callOperatorIfDue();
             });
+        }
+    }
+
+    /**
+     * A retired founder that was marked with the rest, and left out of their restore, is still a seed. A node that has lost
+     * its cluster's ID rightly does not choose between the two, and the operator does what it says.
+     */
+    private void stopStraySeeds() {
+        List<SimulatedNode> strays = cluster.nodes().stream()
+                .filter(node -> node.isFounder() && !cluster.members().contains(node))
+                .filter(node -> node.peekAll(loop -> loop.identity().isSealed()).anyMatch(isSealed -> isSealed))
+                .toList();
+        for (SimulatedNode node : strays.isEmpty() ? List.<SimulatedNode>of() : cluster.members()) {
+            if (node.peekAll(loop -> loop.identity().problems())
+                    .flatMap(List::stream)
+                    .anyMatch(problem -> problem.message().startsWith("cannot tell which cluster"))) {
+                strays.forEach(SimulatedNode::kill);
+                node.kill();
+                cluster.restart(node);
+            }
         }
     }
 
