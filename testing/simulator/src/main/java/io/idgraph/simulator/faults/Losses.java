@@ -1,7 +1,9 @@
 package io.idgraph.simulator.faults;
 
+import io.idgraph.control.identity.Identity;
 import io.idgraph.control.identity.RestoreMark;
 import io.idgraph.platform.LoopIds;
+import io.idgraph.platform.Problem;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
@@ -13,8 +15,10 @@ import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,23 +225,50 @@ final class Losses {
     }
 
     /**
-     * A retired founder that was marked with the rest, and left out of their restore, is still a seed. A node that has lost
-     * its cluster's ID rightly does not choose between the two, and the operator does what it says.
+     * A founder that a restore left out lies outside the fault model while it runs, since it is still a seed. The operator
+     * follows the advice of a node that names it, unless that node has enough other seeds to outvote it.
      */
     private void stopStraySeeds() {
+        List<SimulatedNode> members = cluster.members();
         List<SimulatedNode> strays = cluster.nodes().stream()
-                .filter(node -> node.isFounder() && !cluster.members().contains(node))
-                .filter(node -> node.peekAll(loop -> loop.identity().isSealed()).anyMatch(isSealed -> isSealed))
+                .filter(node -> node.isFounder() && !members.contains(node) && isLeftOutOfRestore(node))
                 .toList();
-        for (SimulatedNode node : strays.isEmpty() ? List.<SimulatedNode>of() : cluster.members()) {
-            if (node.peekAll(loop -> loop.identity().problems())
-                    .flatMap(List::stream)
-                    .anyMatch(problem -> problem.message().startsWith("cannot tell which cluster"))) {
-                strays.forEach(SimulatedNode::kill);
+        for (SimulatedNode node : members) {
+            List<SimulatedNode> named =
+                    strays.stream().filter(stray -> isUndecidedBy(node, stray)).toList();
+            long goodSeeds = members.stream()
+                    .filter(other -> other.isFounder() && !other.equals(node))
+                    .count();
+            if (!named.isEmpty() && goodSeeds <= named.size()) {
+                observer.count("a stray seed was stopped", 1);
+                named.forEach(SimulatedNode::kill);
                 node.kill();
                 cluster.restart(node);
             }
         }
+    }
+
+    private boolean isLeftOutOfRestore(SimulatedNode node) {
+        return identityOf(node)
+                .map(Identity::seal)
+                .filter(Objects::nonNull)
+                .anyMatch(seal -> cluster.members().stream()
+                        .flatMap(Losses::identityOf)
+                        .filter(member -> !member.isSealed())
+                        .map(Identity::plan)
+                        .anyMatch(plan -> plan != null && !plan.admits(node.name(), seal)));
+    }
+
+    private static boolean isUndecidedBy(SimulatedNode node, SimulatedNode seed) {
+        return identityOf(node)
+                .flatMap(identity -> identity.problems().stream())
+                .map(Problem::message)
+                .anyMatch(text -> text.startsWith("cannot tell which cluster") && text.contains(seed.name() + "="));
+    }
+
+    /** That of the first loop, which the others follow. A stopped node has none. */
+    private static Stream<Identity> identityOf(SimulatedNode node) {
+        return node.peekAll(loop -> loop.identity()).limit(1);
     }
 
     private void vouchForHonestDisks() {
