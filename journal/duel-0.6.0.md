@@ -71,8 +71,8 @@ A run that saved more than was offered was still catching up from its warm-up, w
 No answer was wrong. The first run had 47 full collections and logged `memory_full`, which [has its own entry](ten-minutes-at-800000.md). Its nodes ended with 66 GB on a disk that had 80 free.
 The second was run to look for a leak, and found none: 135 to 226 MB of each heap was live. We then wrongly blamed the tables for the first.
 
-The second run's miss is not explained. Its drivers were late, with a p99 of 2.3 ms. Three nodes used 1.8 to 2 of their two cores in its first timed minutes, against 1.6 to 1.9 for the others.
-The planner moved 20 tenants, and a leader slowed its writes four times to let a replica catch up. So there was next to no CPU to spare. The 8.5 µs of an earlier window of 20 seconds did not last.
+The second run's miss is not explained. Its drivers were late, with a p99 of 2.3 ms. Three nodes used 1.7 to 2 of their two cores in its first 80 timed seconds, against 1.5 to 1.8 for the others.
+The planner moved 20 tenants, and a leader slowed its writes four times to let a replica catch up. So little CPU was spare for catching up. The 8.5 µs of an earlier window of 20 seconds did not last.
 
 ### The release's targets
 
