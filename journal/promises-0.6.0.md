@@ -99,6 +99,13 @@ While the scenarios were written, on four cores of which the host took up to hal
 - `overload` got no 429 in one step, since its events were too cheap. `warm-up` sent too few bytes to cause one.
 - `homes` gave up 18 seconds before the first move, and one of its forgeries was too weak to be noticed.
 
+## Afterwards
+
+- `field` now counts former homes: see [its entry](bugs/spared-tenant-had-moved.md).
+- The standing check ran again on `11557de9f`'s product, beside the simulator's seeds and several builds. One step of `erasures` failed: `purged_to` did not pass a new erasure within 90 seconds.
+  All three nodes reported `starved` in that time, and a node rests three times as long as its last rewrite took, so we infer that as the cause. The next step's purge ended, and no value was left. The test is unchanged.
+  It is the same symptom as in the early run of `upgrade`. On calm cores a purge [took 19 to 28 seconds](review-0.6.0-last-changes.md).
+
 ## Not checked
 
 - **Syncs.** No fault here drops an unsynced page. Only the simulator tests that.
