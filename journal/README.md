@@ -209,6 +209,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [invariants](invariants.md): what is checked as commands are applied, and what is not.
 - [seeds-with-removal](seeds-with-removal.md): seeds that failed once clients erased.
 - [seeds-with-purges](seeds-with-purges.md): seeds that failed in purges.
+- [seeds-0.6.0](seeds-0.6.0.md): the release's 26,000 seeds and 3,900 drills, and the five that failed.
 - [admitted-faults](admitted-faults.md): what became of the known faults of 0.3.0.
 - [promises-0.5.0](promises-0.5.0.md): each promise of 0.5.0, what checks it, and the verdict.
 - [promises-0.5.1](promises-0.5.1.md): the same for 0.5.1.
