@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.idgraph</groupId>
   <artifactId>idgraph-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.6.1</version>
   <packaging>pom</packaging>
   <description>A distributed identity graph</description>
 

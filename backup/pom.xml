@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.idgraph</groupId>
     <artifactId>idgraph-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.6.1</version>
   </parent>
   <artifactId>idgraph-backup</artifactId>
   <description>The archive, restores, recovery and purges</description>

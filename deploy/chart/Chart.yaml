@@ -1,5 +1,5 @@
 apiVersion: v2
 name: idgraph
 description: A distributed identity graph
-version: 0.6.0
-appVersion: 0.6.0
+version: 0.6.1
+appVersion: 0.6.1

@@ -25,6 +25,9 @@ public final class Editions {
     private Editions() {}
 
     public static Edition at(int level) {
+        if (Feature.SEVENTH_EDITION.isOnAt(level)) {
+            return Edition.SEVENTH;
+        }
         return Feature.SIXTH_EDITION.isOnAt(level) ? Edition.SIXTH : Edition.FIFTH;
     }
 

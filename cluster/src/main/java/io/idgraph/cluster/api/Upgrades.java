@@ -22,7 +22,7 @@ public record Upgrades(
                 policy.edition() == Edition.FIRST ? Long.MAX_VALUE : policy.upgradedAt(),
                 policy.edition().isAtLeast(Edition.FOURTH) ? policy.thirdEditionUntil() : Long.MAX_VALUE,
                 policy.edition().isAtLeast(Edition.FIFTH) ? policy.fourthEditionUntil() : Long.MAX_VALUE,
-                policy.edition().isAtLeast(Edition.SIXTH) ? policy.editionSince() : Long.MAX_VALUE);
+                policy.edition().isAtLeast(Edition.SIXTH) ? policy.fifthEditionUntil() : Long.MAX_VALUE);
         return upgrades.equals(NONE) ? NONE : upgrades;
     }
 }

@@ -69,7 +69,10 @@ public enum Feature {
     CLOCK_STEPS(Levels.THIRD),
 
     /** A write's call says when its client stops waiting. */
-    AWAITED_WRITES(Levels.THIRD);
+    AWAITED_WRITES(Levels.THIRD),
+
+    /** Tenants come under the seventh edition of the matching rules. */
+    SEVENTH_EDITION(Levels.FOURTH);
 
     private final int since;
 

@@ -11,10 +11,13 @@ public record Levels(int oldest, int newest) {
     /** That of release 0.5.1. */
     public static final int SECOND = 2;
 
-    /** That of release 0.6.0. {@link Feature} has what it adds. */
+    /** That of release 0.6.0. */
     public static final int THIRD = 3;
 
-    public static final Levels OF_THIS_RELEASE = new Levels(SECOND, THIRD);
+    /** That of release 0.6.1. {@link Feature} has what each level adds. */
+    public static final int FOURTH = 4;
+
+    public static final Levels OF_THIS_RELEASE = new Levels(SECOND, FOURTH);
 
     public static Levels read(ByteReader in) {
         return new Levels(in.smallVarint(), in.smallVarint());
@@ -39,7 +42,7 @@ public record Levels(int oldest, int newest) {
                 .formatted(
                         what,
                         level,
-                        oldest == newest ? "" + newest : oldest + " or " + newest,
+                        oldest == newest ? "" + newest : oldest + (oldest + 1 == newest ? " or " : " to ") + newest,
                         level > newest
                                 ? "A finalized upgrade cannot be undone, so start the node with the newer release"
                                 : "Upgrade one release at a time, and run idgraph upgrade finalize after each");

@@ -43,10 +43,12 @@ public enum Edition {
     FOURTH,
     /** Of release 0.5.1. */
     FIFTH,
-    SIXTH;
+    /** Of release 0.6.0. */
+    SIXTH,
+    SEVENTH;
 
     /** The newest. A cluster that may still have nodes of the last release keeps its tenants under the one before. */
-    public static final Edition CURRENT = SIXTH;
+    public static final Edition CURRENT = SEVENTH;
 
     public final boolean isAtLeast(Edition other) {
         return compareTo(other) >= 0;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upgradedAt when the tenant left the first edition of the rules, or 0 if it was never under it
  * @param editionSince when the tenant came under its present edition, or 0 if it was made under it
+ * @param fifthEditionUntil when it came under the sixth edition or a later one, or 0
  * @param fourthEditionUntil when it came under the fifth edition or a later one, or 0
  * @param thirdEditionUntil when it came under the fourth edition or a later one, or 0
  * @param timesKeptSince when it came under the third edition or a later one, which date blocks and retractions, or 0
@@ -31,6 +32,7 @@ public record Policy(
         Edition edition,
         long upgradedAt,
         long editionSince,
+        long fifthEditionUntil,
         long fourthEditionUntil,
         long thirdEditionUntil,
         long timesKeptSince,
@@ -65,6 +67,7 @@ public record Policy(
                 emailRules,
                 emailRules,
                 edition,
+                0,
                 0,
                 0,
                 0,
@@ -106,6 +109,7 @@ public record Policy(
         Edition edition = hasEdition ? in.constant(Edition.values()) : Edition.FIRST;
         long upgradedAt = hasEdition ? in.zigzag() : 0;
         long since = edition.isAtLeast(Edition.THIRD) ? in.zigzag() : upgradedAt;
+        long fifthUntil = edition.isAtLeast(Edition.SEVENTH) ? in.zigzag() : edition == Edition.SIXTH ? since : 0;
         long fourthUntil = edition.isAtLeast(Edition.SIXTH) ? in.zigzag() : edition == Edition.FIFTH ? since : 0;
         long thirdUntil = edition.isAtLeast(Edition.FIFTH) ? in.zigzag() : edition == Edition.FOURTH ? since : 0;
         long timesKeptSince = edition.isAtLeast(Edition.FOURTH) ? in.zigzag() : edition == Edition.THIRD ? since : 0;
@@ -122,6 +126,7 @@ public record Policy(
                 edition,
                 upgradedAt,
                 since,
+                fifthUntil,
                 fourthUntil,
                 thirdUntil,
                 timesKeptSince,
@@ -139,6 +144,9 @@ public record Policy(
         out.bool(confirmEmails).bool(hashedEmails).constant(edition).zigzag(upgradedAt);
         if (edition.isAtLeast(Edition.THIRD)) {
             out.zigzag(editionSince);
+        }
+        if (edition.isAtLeast(Edition.SEVENTH)) {
+            out.zigzag(fifthEditionUntil);
         }
         if (edition.isAtLeast(Edition.SIXTH)) {
             out.zigzag(fourthEditionUntil);

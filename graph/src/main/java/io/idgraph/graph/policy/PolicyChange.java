@@ -253,6 +253,7 @@ public record PolicyChange(
                 upgradeAt == null ? old.edition() : writtenUnder,
                 upgradeAt == null || old.edition() != Edition.FIRST ? old.upgradedAt() : upgradeAt,
                 upgradeAt == null ? old.editionSince() : upgradeAt,
+                timeOfReaching(Edition.SIXTH, old, old.fifthEditionUntil()),
                 timeOfReaching(Edition.FIFTH, old, old.fourthEditionUntil()),
                 timeOfReaching(Edition.FOURTH, old, old.thirdEditionUntil()),
                 timeOfReaching(Edition.THIRD, old, old.timesKeptSince()),

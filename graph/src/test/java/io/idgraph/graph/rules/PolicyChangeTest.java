@@ -52,6 +52,7 @@ class PolicyChangeTest {
                         0,
                         0,
                         0,
+                        0,
                         WeakJoins.NONE,
                         Map.of(),
                         168,

@@ -16,8 +16,11 @@ import java.util.stream.Collectors;
 
 /** A release that is built unchanged from this repository's history. */
 record PastRelease(String commit, int level) {
+    /** 0.6.0. */
+    static final PastRelease LAST = new PastRelease("58bec02e", Levels.THIRD);
+
     /** 0.5.1. */
-    static final PastRelease LAST = new PastRelease("d057aa4d", Levels.OF_THIS_RELEASE.oldest());
+    static final PastRelease OF_SECOND_LEVEL = new PastRelease("d057aa4d", Levels.SECOND);
 
     /** 0.5.0. */
     static final PastRelease OF_FIRST_LEVEL = new PastRelease("99909a71", Levels.FIRST);

@@ -11,6 +11,7 @@ import io.idgraph.client.Export;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Profile;
 import io.idgraph.client.Tenant;
+import io.idgraph.control.api.Levels;
 import io.idgraph.testkit.Workers;
 import io.idgraph.testkit.clients.Exercise;
 import io.idgraph.testkit.clients.Script;
@@ -289,8 +290,9 @@ class RollingUpgradeTest {
         roll(old);
         atEachStage.execute();
         roll(next);
+        int oldest = next.equals(Release.THIS) ? Levels.OF_THIS_RELEASE.oldest() : old.level();
         assertThat(run("status").out())
-                .contains(old.level() + "-" + next.level(), "at level " + old.level(), "upgrade finalize");
+                .contains(oldest + "-" + next.level(), "at level " + old.level(), "upgrade finalize");
         assertThat(logOf(0) + logOf(1) + logOf(2)).doesNotContain(NextRelease.NEW_FORMAT_APPLIED);
     }
 

@@ -63,8 +63,8 @@ class StoppedUpgradeTest {
 
     @ParameterizedTest
     @CsvSource({"false, 0", "false, 1", "true, 0", "true, 2"})
-    void unequalLogsOpenWholeThoughOneComesLate(boolean isOfLastRelease, int late) throws Exception {
-        startAtFirstLevel(isOfLastRelease);
+    void unequalLogsOpenWholeThoughOneComesLate(boolean canRise, int late) throws Exception {
+        startAtFirstLevel(canRise);
         killInTurn();
 
         checkUpgrade(NODES.stream().filter(node -> node != late).toList());
@@ -103,8 +103,8 @@ class StoppedUpgradeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNodeThatFindsSuchPeersRunningSaysWhatToDoAndCanGoBack(boolean isOfLastRelease) throws Exception {
-        startAtFirstLevel(isOfLastRelease);
+    void aNodeThatFindsSuchPeersRunningSaysWhatToDoAndCanGoBack(boolean canRise) throws Exception {
+        startAtFirstLevel(canRise);
         cluster.stop(1);
         releases.put(1, Release.THIS);
 
@@ -150,15 +150,15 @@ class StoppedUpgradeTest {
         finish();
     }
 
-    private void startAtFirstLevel(boolean isOfLastRelease) throws Exception {
+    private void startAtFirstLevel(boolean canRise) throws Exception {
         old = PastRelease.OF_FIRST_LEVEL.build(directory.resolve("first"));
         cluster = LocalCluster.onFreePorts(directory.resolve("cluster"), NODES.size())
                 .jvmOptions(node -> releases.getOrDefault(node, old).jvmOptions())
                 .nodeOptions(node -> List.of("--loops=" + (node == 1 ? 2 : 1)));
         cluster.up(NODES.size());
-        if (isOfLastRelease) {
+        if (canRise) {
             cluster.down();
-            old = PastRelease.LAST.build(directory.resolve("last"));
+            old = PastRelease.OF_SECOND_LEVEL.build(directory.resolve("second"));
             start(old, NODES);
         }
         client = cluster.client();
