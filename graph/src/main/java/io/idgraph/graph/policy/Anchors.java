@@ -1,7 +1,6 @@
 package io.idgraph.graph.policy;
 
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.profile.Seniors.Role;
 
 /**
  * A link pairs its aliases only with its <i>anchor</i>: the best owner among its other identifiers, and the first of equals.
@@ -28,21 +27,16 @@ public final class Anchors {
         for (int i = 0; i < event.identifierCount(); i++) {
             if ((aliases & 1 << i) == 0
                     && (anchor < 0
-                            || isBetter(
-                                    event.array(),
-                                    event.identifierOffset(i),
-                                    event.array(),
-                                    event.identifierOffset(anchor)))) {
+                            || limits.ranking()
+                                            .compare(
+                                                    event.array(),
+                                                    event.identifierOffset(i),
+                                                    event.array(),
+                                                    event.identifierOffset(anchor))
+                                    < 0)) {
                 anchor = i;
             }
         }
         return anchor < 0 || (leftOut & 1 << anchor) != 0 ? leftOut | aliases : leftOut;
-    }
-
-    /** Whether the first of two packed identifiers is the better anchor, though the event has it later. */
-    public static boolean isBetter(byte[] one, int offset, byte[] other, int otherOffset) {
-        Role role = Role.of(one, offset);
-        Role rival = Role.of(other, otherOffset);
-        return role.ownsBefore(rival) || (role == Role.EMAIL && rival == Role.OWN_TYPE);
     }
 }

@@ -3,7 +3,6 @@ package io.idgraph.graph.policy;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
-import io.idgraph.graph.identifier.VendorTypes;
 import io.idgraph.graph.profile.PackedEditor;
 import io.idgraph.graph.profile.Tally;
 import io.idgraph.graph.result.HoldReason;
@@ -27,11 +26,7 @@ public final class Limits {
 
     private final int maxSize;
     private final TypeLimit[] typeLimits;
-    private final boolean[] weakKinds = new boolean[Kind.values().length];
-    private final List<String> weakTypes;
-    /** Those that are neither built in nor hashes, and are not weak already as a vendor's. */
-    private final List<String> weakOwnTypes;
-
+    private final WeakTypes weakTypes;
     private final WeakJoins weakJoins;
     private final List<String> aliasTypes;
     private final boolean hasAliasTypes;
@@ -42,19 +37,12 @@ public final class Limits {
         matchesHashes = edition.isAtLeast(Edition.THIRD) && !policy.hashedEmails();
         maxSize = policy.maxProfileSize();
         typeLimits = policy.limits().entrySet().stream()
-                .map(limit -> new TypeLimit(kindNamed(limit.getKey(), policy), limit.getKey(), limit.getValue()))
+                .map(limit -> new TypeLimit(
+                        WeakTypes.kindNamed(limit.getKey(), edition, policy.hashedEmails()),
+                        limit.getKey(),
+                        limit.getValue()))
                 .toArray(TypeLimit[]::new);
-        weakTypes = policy.weakTypes();
-        weakTypes.stream()
-                .map(type -> kindNamed(type, policy))
-                .forEach(kind -> weakKinds[kind.ordinal()] = kind != Kind.OTHER);
-        weakOwnTypes = weakTypes.stream()
-                .filter(type ->
-                        Kind.of(type) == Kind.OTHER && !type.equals(Kind.EMAIL_HASH) && !type.equals(Kind.PHONE_HASH))
-                .filter(type -> !weakKinds[
-                        Objects.requireNonNullElse(VendorTypes.kindOf(type), Kind.OTHER)
-                                .ordinal()])
-                .toList();
+        weakTypes = new WeakTypes(edition, policy.weakTypes(), policy.hashedEmails());
         weakJoins = policy.weakJoins();
         aliasTypes = policy.aliasTypes();
         hasAliasTypes = !aliasTypes.isEmpty();
@@ -71,20 +59,18 @@ public final class Limits {
                 && aliasTypes.contains(PackedIdentifier.type(array, offset));
     }
 
+    /** The one by which the rules choose anchors and owners. */
+    public Ranking ranking() {
+        return Ranking.DEFAULT;
+    }
+
     public WeakJoins weakJoins() {
         return weakJoins;
     }
 
     /** See {@link io.idgraph.graph.table.Prefetch}. */
     public int prefetch() {
-        return typeLimits.length + weakKinds.length;
-    }
-
-    /** Where an address and its hash are one identifier, no result may depend on which of the two has come. */
-    private static Kind kindNamed(String type, Policy policy) {
-        boolean isEmail =
-                policy.edition().isAtLeast(Edition.THIRD) && policy.hashedEmails() && type.equals(Kind.EMAIL_HASH);
-        return isEmail ? Kind.EMAIL : Kind.of(type);
+        return typeLimits.length + weakTypes.prefetch();
     }
 
     public Edition edition() {
@@ -101,46 +87,16 @@ public final class Limits {
     }
 
     public boolean isWeak(byte[] array, int offset) {
-        if (weakKinds[edition.kindOf(array, offset).ordinal()]) {
-            return true;
-        }
-        if (PackedIdentifier.kind(array, offset) != Kind.OTHER) {
-            return false;
-        }
-        String type = PackedIdentifier.type(array, offset);
-        Kind vendors = edition != Edition.FIRST ? VendorTypes.kindOf(type) : null;
-        return weakTypes.contains(type) || (vendors != null && weakKinds[vendors.ordinal()]);
+        return weakTypes.include(array, offset);
     }
 
     public Strength levelOf(byte[] array, int offset) {
-        if (!isWeak(array, offset)) {
-            return Strength.STRONG;
-        }
-        Kind kind = edition.kindOf(array, offset);
-        boolean isBrowser = kind == Kind.DEVICE
-                || kind == Kind.COOKIE
-                || (kind == Kind.OTHER && VendorTypes.kindOf(PackedIdentifier.type(array, offset)) != null);
-        return isBrowser ? Strength.BROWSER : Strength.WEAK;
+        return weakTypes.levelOf(array, offset);
     }
 
     /** The highest level among a profile's members, with or without its emails. */
     public Strength highestLevel(Tally profile, boolean withEmails) {
-        if (profile.count(Kind.LOGIN) > 0 && !weakKinds[Kind.LOGIN.ordinal()]) {
-            return Strength.STRONG;
-        }
-        Strength level = profile.count(Kind.LOGIN) > 0 ? Strength.WEAK : Strength.BROWSER;
-        if (withEmails) {
-            level = level.orHigher(highestContact(profile, Kind.EMAIL, Kind.EMAIL_HASH));
-        }
-        level = level.orHigher(highestContact(profile, Kind.PHONE, Kind.PHONE_HASH));
-        int strong =
-                profile.count(Kind.OTHER) + strongBrowsers(profile, Kind.DEVICE) + strongBrowsers(profile, Kind.COOKIE);
-        for (int i = 0; strong > 0 && i < weakOwnTypes.size(); i++) {
-            int weak = profile.countOwnType(weakOwnTypes.get(i));
-            strong -= weak;
-            level = weak > 0 && VendorTypes.kindOf(weakOwnTypes.get(i)) == null ? level.orHigher(Strength.WEAK) : level;
-        }
-        return strong > 0 ? Strength.STRONG : level;
+        return weakTypes.highestLevel(profile, withEmails);
     }
 
     /** The types that are not built in, and whose counts this asks a {@link Tally} for. */
@@ -149,7 +105,7 @@ public final class Limits {
                         Arrays.stream(typeLimits)
                                 .filter(limit -> limit.kind == Kind.OTHER)
                                 .map(TypeLimit::type),
-                        weakOwnTypes.stream())
+                        weakTypes.ownTypes().stream())
                 .distinct()
                 .toList();
     }
@@ -228,20 +184,6 @@ public final class Limits {
                 : null;
         Set<Identifier> others = own == null ? null : other.emailHashes();
         return others != null && others.containsAll(own);
-    }
-
-    private Strength highestContact(Tally profile, Kind kind, String hashType) {
-        if (profile.count(kind) == 0) {
-            return Strength.BROWSER;
-        }
-        boolean allWeak = weakKinds[kind.ordinal()]
-                || (profile.count(kind) == profile.countHashes(kind) && weakTypes.contains(hashType));
-        return allWeak ? Strength.WEAK : Strength.STRONG;
-    }
-
-    /** What devices, or cookies, add to the members of other types if they are strong, or take from them if weak. */
-    private int strongBrowsers(Tally profile, Kind kind) {
-        return weakKinds[kind.ordinal()] ? -profile.countVendors(kind) : profile.count(kind);
     }
 
     private boolean tooManyPairs(int linkedPairs) {

@@ -12,7 +12,6 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Kind;
-import io.idgraph.graph.policy.Anchors;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
@@ -156,11 +155,14 @@ final class Linker {
             End end = workspace.end(i);
             if (!isAlias(end)
                     && (anchor < 0
-                            || Anchors.isBetter(
-                                    end.array,
-                                    end.offset,
-                                    workspace.end(anchor).array,
-                                    workspace.end(anchor).offset))) {
+                            || home.limits()
+                                            .ranking()
+                                            .compare(
+                                                    end.array,
+                                                    end.offset,
+                                                    workspace.end(anchor).array,
+                                                    workspace.end(anchor).offset)
+                                    < 0)) {
                 anchor = i;
             }
         }

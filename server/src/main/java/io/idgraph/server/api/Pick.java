@@ -3,8 +3,10 @@ package io.idgraph.server.api;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.Ranking;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.profile.Seniors.Role;
+import io.idgraph.graph.profile.Standing;
 import io.idgraph.server.http.Response;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -26,7 +28,8 @@ record Pick(
             List<@Nullable Identifier> asked, List<String> spellings, @Nullable Policy policy, Resolution found) {
         Iterator<@Nullable ProfileView> profiles = found.profiles().iterator();
         Set<String> ids = new HashSet<>();
-        Role strongest = null;
+        Ranking ranking = policy == null ? Ranking.DEFAULT : Ranking.of(policy);
+        Standing strongest = null;
         ProfileView picked = null;
         String matched = null;
         for (int place = 0; place < asked.size(); place++) {
@@ -38,26 +41,14 @@ record Pick(
             if (profile != null) {
                 ids.add(profile.id());
             }
-            Role role = roleOf(identifier, policy);
-            if (strongest == null || role.ownsBefore(strongest) || (picked == null && !strongest.ownsBefore(role))) {
-                strongest = role;
+            Standing standing = ranking.standingOf(identifier.packed(), 0);
+            if (strongest == null || standing.isAbove(strongest) || (picked == null && standing == strongest)) {
+                strongest = standing;
                 picked = profile;
                 matched = profile == null ? null : spellings.get(place);
             }
         }
         return new Pick(found.asOf(), picked, matched, ids.size() > 1);
-    }
-
-    /** A type that people share, such as a kiosk, must not answer for an unknown email. */
-    private static Role roleOf(Identifier identifier, @Nullable Policy policy) {
-        Role role = Role.of(identifier.packed(), 0);
-        if (role != Role.OWN_TYPE || policy == null) {
-            return role;
-        }
-        if (policy.aliasTypes().contains(identifier.type())) {
-            return Role.ALIAS;
-        }
-        return policy.weakTypes().contains(identifier.type()) ? Role.PHONE : role;
     }
 
     /** Whether it matters which types are aliases or weak, which only the tenant's home knows. */
