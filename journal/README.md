@@ -175,6 +175,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [misleading-inputs](misleading-inputs.md): inputs that look sound and merge strangers.
 - [warehouse-files](warehouse-files.md): folders, many tenants and a flat export.
 - [moving-in](moving-in.md): Parquet, other systems' profiles, and a faster import.
+- [parquet-library](parquet-library.md): why parquet-java reads Parquet, and a comparison with Arrow.
 - [aliases](aliases.md): old profile IDs that keep resolving.
 - [client-connections](client-connections.md): the Java client's own connections.
 - [kafka-catch-up](kafka-catch-up.md): leaving a slow tenant's records in the topic.

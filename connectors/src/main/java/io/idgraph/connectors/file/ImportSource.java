@@ -2,7 +2,6 @@ package io.idgraph.connectors.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hardwood.InputFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.CloseShieldInputStream;
+import org.apache.parquet.io.InputFile;
 
 /** The bytes to import. A name that ends in {@code .gz} is unpacked, and {@code -} is standard input. */
 public final class ImportSource implements Closeable {
@@ -41,14 +41,8 @@ public final class ImportSource implements Closeable {
                 && (next.get(0) < ' ' || hasParquetMagicAt(whole.size() - PARQUET_MAGIC.remaining()));
     }
 
-    InputFile asParquet() throws IOException {
-        if (isRegularFile()) {
-            return InputFile.of(Path.of(name));
-        }
-        if (whole.size() > Integer.MAX_VALUE) {
-            throw new IOException("a Parquet file of over 2 GB cannot come through a pipe; give its path");
-        }
-        return InputFile.of(whole.map(FileChannel.MapMode.READ_ONLY, 0, whole.size()));
+    InputFile asParquet() {
+        return new ParquetInput(whole, name);
     }
 
     /** Throws for damaged gzip. A Parquet file may be named after its compression too. */

@@ -17,13 +17,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Files that pyarrow and DuckDB wrote, by the script beside them. */
+/** Files that pyarrow, DuckDB, Spark and pandas wrote, by the scripts beside them. */
 class ParquetRowsTest {
     private static final Path FILES = Path.of("src/test/resources/parquet");
     private static final List<String> PEOPLE = List.of(
@@ -42,6 +44,11 @@ class ParquetRowsTest {
                 "arrow-snappy",
                 "arrow-zstd",
                 "arrow-lz4",
+                "arrow-brotli",
+                "fastparquet-lz4",
+                "arrow-empty-columns",
+                "arrow-empty-group",
+                "arrow-no-total",
                 "arrow-pages-v2",
                 "arrow-int96",
                 "arrow-namesakes",
@@ -49,7 +56,7 @@ class ParquetRowsTest {
                 "duckdb-v2"
             })
     void readsEachWritersAndCodecsFile(String name) throws IOException {
-        assertThat(rows(FILES.resolve(name + ".parquet").toString(), Map.of())).isEqualTo(PEOPLE);
+        assertThat(rowsOf(name, Map.of())).isEqualTo(PEOPLE);
     }
 
     @ParameterizedTest
@@ -76,6 +83,38 @@ class ParquetRowsTest {
     @CsvSource({"real, floating-point", "flag, neither text", "day, times", "struct, lists or structures"})
     void refusesOtherColumnsOfIdsByName(String column, String what) {
         assertThatThrownBy(() -> types(Map.of(column, "login"))).hasMessageContainingAll('"' + column + '"', what);
+    }
+
+    @Test
+    void readsSparksLz4() throws IOException {
+        List<Integer> ids = List.of(147305297, 893629122, 199726903);
+        assertThat(rowsOf("spark-lz4-small", Map.of())).isEqualTo(logins(9, row -> "" + ids.get(row / 3)));
+    }
+
+    @Test
+    void readsSparksLz4InSeveralChunks() throws IOException {
+        assertThat(rowsOf("spark-lz4-large", Map.of()))
+                .isEqualTo(logins(6000, row -> "%200d".formatted(row / 4).replace(' ', 'u')));
+    }
+
+    @Test
+    void aColumnIsEmptyOnlyIfAllItsRowGroupsAre() {
+        assertThatThrownBy(() -> rowsOf("late-float", Map.of())).hasMessageContaining("floating-point");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bytes", "fixed"})
+    void bareBytesAreReadOnlyAsADigest(String column) throws IOException {
+        assertThat(rowsOf("digests", Map.of(column, "email_sha256")))
+                .containsExactly("1 0 [email_sha256:b5fc85e55755f9e0d030a10ab4429b6b2944855f9a0d60077fe832becbc41d72]");
+        assertThatThrownBy(() -> rowsOf("digests", Map.of(column, "login")))
+                .isExactlyInstanceOf(IOException.class)
+                .hasMessageContainingAll('"' + column + '"', "binary");
+    }
+
+    @Test
+    void stopsAtIdsThatPandasLeftOutOfTheRows() {
+        assertThatThrownBy(() -> rowsOf("range-index", Map.of())).hasMessageContainingAll("user_id", "reset_index()");
     }
 
     @Test
@@ -118,7 +157,17 @@ class ParquetRowsTest {
     }
 
     private static List<String> types(Map<String, String> columns) throws IOException {
-        return rows(FILES.resolve("types.parquet").toString(), columns);
+        return rowsOf("types", columns);
+    }
+
+    private static List<String> logins(int rows, IntFunction<String> login) {
+        return IntStream.range(0, rows)
+                .mapToObj(row -> (row + 1) + " 0 [login:" + login.apply(row) + "]")
+                .toList();
+    }
+
+    private static List<String> rowsOf(String name, Map<String, String> columns) throws IOException {
+        return rows(FILES.resolve(name + ".parquet").toString(), columns);
     }
 
     private static List<String> rows(String path, Map<String, String> types) throws IOException {
