@@ -35,6 +35,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 
 - [tables-or-rocksdb](tables-or-rocksdb.md): why the graph is in memory.
 - [packed-tables](packed-tables.md): the off-heap hash tables.
+- [profile-cache](profile-cache.md): large profiles leave the heap when it is short.
 - [profile-record](profile-record.md): a profile's layout in bytes.
 - [cutting-giants](cutting-giants.md): cutting a large profile without copying it.
 - [giants-in-steps](giants-in-steps.md): merging and blocking large profiles without holding the loop.

@@ -398,6 +398,16 @@ public final class Node {
         return shards.bytes();
     }
 
+    /** How much of {@link #graphBytesMax} counts as taken when links are admitted. It is for all of the node's loops. */
+    public long graphBudgetTaken() {
+        return capacity.budgetTaken();
+    }
+
+    /** The heap that profiles take just now. */
+    long liveProfileBytes() {
+        return memory.objects().bytes();
+    }
+
     public long graphBytesMax() {
         return capacity.tableBytesMax();
     }

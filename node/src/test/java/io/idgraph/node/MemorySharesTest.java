@@ -11,17 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
-import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
-import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
-import io.idgraph.platform.GroupCommit;
-import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -50,7 +47,6 @@ class MemorySharesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "erasures share the reserve of all retractions", withExceptions = AssertionError.class)
     void aTenantThatHasUsedUpItsReserveOnUnlinksCanStillErase() {
         var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
         TenantEntry full = cluster.put("full", 1);
@@ -66,6 +62,38 @@ class MemorySharesTest {
                 .isNull();
     }
 
+    @Test
+    void andHasAHundredThousandErasuresThatItsNeighbourDoesNotPayFor() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry full = cluster.put("full", 1);
+        TenantEntry neighbour = cluster.put("neighbour", 1);
+        IntFunction<Event> unlinks =
+                i -> operator(Op.UNLINK, "u" + i, 2, "cookie:a" + i + "~".repeat(100), "cookie:b" + i);
+        sendUntilRefused(cluster, full, 1_000, unlinks);
+        sendUntilRefused(cluster, neighbour, 1_000, unlinks);
+        IntFunction<EventBatch> erasures = batch -> EventBatch.of(IntStream.range(0, 500)
+                .mapToObj(i -> operator(
+                        Op.ERASE,
+                        "e",
+                        3,
+                        IntStream.range(0, 10)
+                                .mapToObj(n -> "cookie:" + batch + "-" + i + "-" + n)
+                                .toArray(String[]::new)))
+                .toList());
+
+        long taken = IntStream.range(0, 30)
+                .takeWhile(batch ->
+                        cluster.failureOf("n0", service -> service.write(full, "", erasures.apply(batch))) == null)
+                .count();
+
+        assertThat(taken).isEqualTo(20);
+        assertThat(cluster.failureOf("n0", service -> service.write(neighbour, "", erasures.apply(0))))
+                .isNull();
+        var mixed = EventBatch.of(List.of(operator(Op.ERASE, "e", 3, "login:ada"), unlinks.apply(-1)));
+        assertThat(cluster.failureOf("n0", service -> service.write(neighbour, "", mixed)))
+                .isEqualTo(Failure.OVERLOADED);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void largeProfilesCountTwiceBecauseTheyAreOnTheHeap(int partitions) {
@@ -77,36 +105,6 @@ class MemorySharesTest {
 
         // A spread tenant also has lookup entries, which are not on the heap. Counted once, all would reach 15 MiB.
         assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
-    }
-
-    /** The share is that of the alert in {@code deploy/alerts.yml}. */
-    @Test
-    @ExpectedToFail(value = "the gauges know only the tables' limit", withExceptions = AssertionError.class)
-    void theGaugesWarnBeforeProfilesOfAHundredMembersFillTheHeap() {
-        ShardSettings usual = ShardSettings.defaults();
-        var smallHeap = new ShardSettings(
-                usual.eventsKept(),
-                usual.coldHours(),
-                usual.workPerTurn(),
-                usual.epochEventsMax(),
-                usual.chunkBytes(),
-                MEMORY_BYTES / 10,
-                usual.localQuestionBytes(),
-                usual.busyEpochBytes(),
-                usual.lowGiantLine(),
-                usual.copiedProfileSizeMax());
-        var cluster = new TestCluster(
-                new NodeSettings(
-                        ReplicationSettings.defaults(),
-                        ControlSettings.defaults(),
-                        smallHeap,
-                        GroupCommit.Settings.DEFAULT),
-                MEMORY_BYTES);
-
-        sendUntilRefused(cluster, cluster.put("shop", 1), 200, i -> link(1, "login:" + i / 100, cookie(i)));
-
-        assertThat((double) graphBytes(cluster) / cluster.node("n0").graphBytesMax())
-                .isGreaterThan(0.76);
     }
 
     @Test

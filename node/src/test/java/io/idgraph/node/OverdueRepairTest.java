@@ -95,7 +95,6 @@ class OverdueRepairTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an automatic block waits for room, however small", withExceptions = Overdue.class)
     void alsoWhileANodeIsOverItsMemory() {
         TenantEntry tenant = withSmallHubAndThen(SCANT_BYTES);
 

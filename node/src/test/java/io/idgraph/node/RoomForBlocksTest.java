@@ -125,7 +125,6 @@ class RoomForBlocksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the last batch is not weighed for the block", withExceptions = AssertionError.class)
     void soCanOneThatItGrewInLargeBatches() {
         var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
 
@@ -133,20 +132,12 @@ class RoomForBlocksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "queued links are not weighed for the block", withExceptions = AssertionError.class)
     void soCanOneThatSeveralSendersGrewAtOnce() {
-        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
-
-        assertThat(block(cluster, withStarFromBurst(cluster, 12, 250), HUB)).isNull();
-    }
-
-    @Test
-    void oneThatTheyGrewPastItsRoomIsRefusedAndLeavesRoomForANeighbour() {
         var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
         TenantEntry neighbour = cluster.put("neighbour", 1);
         TenantEntry greedy = withStarFromBurst(cluster, 12, 250);
 
-        assertThat(block(cluster, greedy, HUB)).isEqualTo(Failure.OVERLOADED);
+        assertThat(block(cluster, greedy, HUB)).isNull();
         cluster.world.runFor(1_000);
 
         assertThat(cluster.write("n0", neighbour, link(1, "cookie:a", "cookie:b"))

@@ -63,7 +63,8 @@ final class NodeGauges {
                 "idgraph.lookups.windows.borrowed",
                 "How often one loop has opened a replica for the lookups of another",
                 node::windowsBorrowed);
-        metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", node::graphBytes);
+        metrics.gauge(
+                "idgraph.graph.bytes", "Memory held or reserved by tenants' graphs", Math::max, node::graphBudgetTaken);
         metrics.gauge("idgraph.graph.limit.bytes", "The most that they may hold", Math::max, node::graphBytesMax);
         metrics.counter(
                 "idgraph.lookups.waited",

@@ -5,6 +5,7 @@ import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.PartingWeight;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileView;
@@ -67,7 +68,9 @@ public final class BlockCostEstimator {
         this.lookUp = lookUp;
         event = write.batch().cursor();
         unweighed = write.blockedIdentifiers();
-        int largest = giants().mapToInt(giant -> giant.members().size()).reduce(Profile.GIANT_ABOVE, Math::max);
+        int largest = home.rules().giants().hasPackedGiants()
+                ? PolicyChange.PROFILE_SIZE_MAX
+                : giants().mapToInt(giant -> giant.members().size()).reduce(Profile.GIANT_ABOVE, Math::max);
         worstOfOne =
                 PartingWeight.atWorst(Math.min(largest, home.rules().counts().identifiers()));
     }

@@ -5,12 +5,15 @@ import io.idgraph.cluster.flow.Debt;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.Siblings;
+import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.NodeMemory;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventWeight;
 import io.idgraph.graph.profile.Weighing;
+import io.idgraph.graph.table.ObjectCache;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
@@ -26,6 +29,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -44,6 +48,9 @@ public final class Capacity {
 
     /** About the most by which a link's block reserve exceeds its own bytes. */
     private static final int RESERVE_PER_EVENT_BYTE = 8;
+
+    /** So that a lower limit for live profiles stops the loop for no more than some milliseconds. */
+    private static final long PACKED_PER_CHECK_BYTES = 8 << 20;
 
     private static final int DISKS_TO_STOP = 2;
     private static final Problem MEMORY_FULL = new Problem(
@@ -67,6 +74,7 @@ public final class Capacity {
     private final PeerRooms peers;
     private final BlockHolds holds;
 
+    private final UnweighedLinks unweighed = new UnweighedLinks();
     private final Int2LongMap ceilings = new Int2LongOpenHashMap();
     private Int2ObjectMap<MemorySurvey.Use> largeTenants = Int2ObjectMaps.emptyMap();
     private MemorySurvey survey = MemorySurvey.AMPLE;
@@ -75,7 +83,6 @@ public final class Capacity {
     private long usedAtSurvey;
     private long bytesSinceCheck;
     private long heapWritesSurveyed;
-    private double heapShare;
 
     public Capacity(
             ShardContext context,
@@ -120,6 +127,20 @@ public final class Capacity {
     /** For a shard that this node leads. There is none unless the result is positive. */
     public long room(int shard, int tenant, boolean forLinks) {
         return room(shard, tenant, List.of()).of(forLinks);
+    }
+
+    /** What the tenant's links must leave free for a block of the hub that this batch, and those just before it, may be making. */
+    public long unweighedWith(int tenant, HomeReplica home, EventBatch batch) {
+        long own = BlockReserve.ofLinks(home, batch);
+        return own == 0 ? 0 : own + unweighed.of(tenant);
+    }
+
+    public void noteAdmitted(int tenant, HomeReplica home, Write write) {
+        long own = BlockReserve.ofLinks(home, write.batch());
+        if (own > 0) {
+            unweighed.add(tenant, own, write.result());
+        }
+        countTowardsCheck(write.batch().byteSize());
     }
 
     /** The least room for links that any tenant has there. */
@@ -168,6 +189,17 @@ public final class Capacity {
         return tableBytesMax;
     }
 
+    /** How much of {@link #tableBytesMax} the node's loops have taken, with what the worst block here would add. */
+    public long budgetTaken() {
+        BlockReserve worst = largeTenants.values().stream()
+                .map(MemorySurvey.Use::blockReserve)
+                .max(Comparator.comparingLong(BlockReserve::bytes))
+                .orElse(BlockReserve.NONE);
+        return usedOnNode()
+                .plus(new MemorySurvey.Use(0, 0, worst))
+                .ofBudget(tableBytesMax, context.settings().heapBytesMax());
+    }
+
     /** Whether the tenant's home should {@link #ask} before it sends more. */
     public boolean isLow(int shard, int tenant) {
         return room(shard, tenant, true) < lowBytes || debtOf(shard).isFelt();
@@ -179,9 +211,10 @@ public final class Capacity {
                 && shortages.stream().filter(Shortage::ofDisk).count() >= DISKS_TO_STOP;
     }
 
-    /** How much of the heap that large profiles may take is taken, from 0 to about 1. */
+    /** How much of the heap that large profiles may take just now is taken, from 0 to about 1. */
     public double heapShare() {
-        return heapShare;
+        ObjectCache profiles = context.memory().objects();
+        return profiles.limit() == 0 ? 1 : (double) profiles.bytes() / profiles.limit();
     }
 
     /** A leader that cannot write sends the caller to a replica that can, or else refuses. */
@@ -278,10 +311,26 @@ public final class Capacity {
     private void check() {
         bytesSinceCheck = 0;
         peers.update(largeTenants);
+        limitLiveProfiles();
         if (!usedOnNode().equals(surveyed) || context.memory().heapWrites() != heapWritesSurveyed) {
             takeSurvey(scales::add);
         }
+        unweighed.weighingBegins();
+        if (scales.isIdle()) {
+            unweighed.weighingEnds();
+        }
         report();
+    }
+
+    /** Giants get their share of the heap even if a log has brought more of them than it holds. */
+    private void limitLiveProfiles() {
+        long heapBytesMax = context.settings().heapBytesMax();
+        MemorySurvey.Use used = usedOnNode();
+        double fitting = Math.min(1, (double) heapBytesMax / Math.max(1, used.heapBytes()));
+        long forGiants = (long) (fitting * context.memory().heapBytes());
+        long wanted = forGiants + used.spareHeap(tableBytesMax, heapBytesMax) / siblings.loops();
+        ObjectCache profiles = context.memory().objects();
+        profiles.setLimit(Math.max(wanted, Math.min(profiles.limit(), profiles.bytes()) - PACKED_PER_CHECK_BYTES));
     }
 
     private MemorySurvey.Use usedOnNode() {
@@ -292,6 +341,7 @@ public final class Capacity {
     /** A giant that has changed meanwhile waits for the next check. */
     private void giantsWeighed() {
         takeSurvey(_ -> surveyed = null);
+        unweighed.weighingEnds();
         report();
     }
 
@@ -304,7 +354,6 @@ public final class Capacity {
         survey = MemorySurvey.take(largeTenants, used, tableBytesMax, heapBytesMax, ceilings);
         leastForLinks = survey.leastForLinks();
         usedAtSurvey = context.memory().usedBytes();
-        heapShare = (double) used.heapBytes() / heapBytesMax;
     }
 
     private void report() {

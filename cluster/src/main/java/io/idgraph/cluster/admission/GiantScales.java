@@ -18,6 +18,10 @@ final class GiantScales {
         this.onAllWeighed = onAllWeighed;
     }
 
+    boolean isIdle() {
+        return due.isEmpty();
+    }
+
     void add(Weighing giant) {
         if (due.isEmpty()) {
             loop.schedule(0, this::weighSome);

@@ -11,7 +11,7 @@ import io.idgraph.wire.ByteWriter;
  */
 public record Headroom(long forLinks, long forCopies, long forRetractions, long forBlocks) {
     public static final Headroom AMPLE = new Headroom(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
-    static final Headroom NONE = new Headroom(0, 0, 0, 0);
+    public static final Headroom NONE = new Headroom(0, 0, 0, 0);
 
     static Headroom read(ByteReader in) {
         return new Headroom(in.zigzag(), in.zigzag(), in.zigzag(), in.zigzag());

@@ -27,6 +27,7 @@ public final class Write {
     private final long weight;
     private final long growth;
     private final int blockedIdentifiers;
+    private final int erasedIfOnlyErasures;
     private final boolean erases;
     private final boolean holds;
     private final List<Outcomes> outcomes = new ArrayList<>();
@@ -47,15 +48,20 @@ public final class Write {
         this.arrivedAt = arrivedAt;
         long sum = 0;
         int blocked = 0;
+        int erased = 0;
         boolean anyErasure = false;
+        boolean anyOther = false;
         boolean anyHold = false;
         for (EventCursor event = batch.cursor(); event.next(); ) {
             sum += EventWeight.of(event);
             blocked += event.op() == Op.BLOCK ? event.identifierCount() : 0;
+            erased += event.op() == Op.ERASE ? event.identifierCount() : 0;
             anyErasure |= event.op() == Op.ERASE;
+            anyOther |= event.op() != Op.ERASE;
             anyHold |= event.op() == Op.HOLD;
         }
         erases = anyErasure;
+        erasedIfOnlyErasures = anyOther ? 0 : erased;
         holds = anyHold;
         weight = sum;
         blockedIdentifiers = blocked;
@@ -89,6 +95,11 @@ public final class Write {
 
     public EventBatch batch() {
         return batch;
+    }
+
+    /** How many identifiers it names if it has nothing but erasures, and else 0. */
+    public int erasedIfOnlyErasures() {
+        return erasedIfOnlyErasures;
     }
 
     String spelling() {

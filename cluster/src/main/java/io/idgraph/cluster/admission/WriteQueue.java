@@ -23,12 +23,18 @@ public final class WriteQueue {
 
     private final Loop loop;
     private final NodeBudget budget;
+    private final ErasureReserve erasureReserve;
     private final Lane retractions = new Lane();
     private final Lane links = new Lane();
 
     public WriteQueue(Loop loop, NodeBudget budget) {
         this.loop = loop;
         this.budget = budget;
+        erasureReserve = new ErasureReserve(budget.erasureReserve);
+    }
+
+    public ErasureReserve erasureReserve() {
+        return erasureReserve;
     }
 
     public boolean isEmpty() {
@@ -154,6 +160,7 @@ public final class WriteQueue {
 
     public void close() {
         failWhile(_ -> true);
+        erasureReserve.refill();
     }
 
     private void failWhile(Predicate<Write> such) {
@@ -191,6 +198,7 @@ public final class WriteQueue {
 
     /** The bytes of all tenants' unfinished writes on a node. */
     public static final class NodeBudget {
+        private final ErasureReserve.OfLoop erasureReserve = new ErasureReserve.OfLoop();
         private long used;
         private long weight;
 

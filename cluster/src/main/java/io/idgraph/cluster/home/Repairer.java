@@ -86,7 +86,7 @@ final class Repairer {
         Write block = sequencer.unrequested(home, events.slice(next, next + 1));
         Futures.forward(saved, block.result());
         return sequencer
-                .admitBlocks(block, hubs -> sequencer.inquire(home, planner -> planner.resolve(hubs, false)))
+                .admitBlocks(block, true, hubs -> sequencer.inquire(home, planner -> planner.resolve(hubs, false)))
                 .handle((_, refusal) -> refusal == null)
                 .thenCompose(fits -> fits
                         ? thoseThatFit(home, events, next + 1, saved)

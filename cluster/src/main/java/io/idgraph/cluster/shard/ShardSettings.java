@@ -13,7 +13,7 @@ import java.lang.management.MemoryType;
  * @param epochEventsMax the most events in one epoch of a spread tenant
  * @param chunkBytes the most of a write set or a moving home in one log entry, and of a checkpoint in one chunk;
  *     a step of a range move carries about half this
- * @param heapBytesMax how much of the Java heap large profiles may take before links are refused
+ * @param heapBytesMax how much of the Java heap tenants may take. Links are refused before giants outgrow it
  * @param localQuestionBytes the largest question of an epoch that a replica on the home's node answers. Larger ones go
  *     to the slice's leader, to spare the home's thread
  * @param busyEpochBytes how many bytes of events must wait before an epoch is drafted while another is under way.

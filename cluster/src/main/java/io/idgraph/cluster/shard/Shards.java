@@ -187,6 +187,13 @@ public final class Shards {
         return running.values().stream().mapToLong(Shard::bytes).sum();
     }
 
+    /** The part of {@link #bytes} that is on the Java heap, or reserved there. */
+    public long heapBytes() {
+        return running.values().stream()
+                .mapToLong(shard -> shard.tally().heapBytes)
+                .sum();
+    }
+
     /** Must be called before the first shard is made. */
     public void setLargeAbove(long bytes) {
         sizes.setLargeAbove(bytes);

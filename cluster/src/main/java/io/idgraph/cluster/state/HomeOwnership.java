@@ -241,6 +241,13 @@ public final class HomeOwnership {
         return home == null ? 0 : home.bytes();
     }
 
+    /** The part of {@link #bytes} that lies in tables, outside the Java heap. */
+    public long bytesOffHeap() {
+        return home == null
+                ? 0
+                : home.rules().giants().bytes() - home.rules().giants().heapBytes();
+    }
+
     public void close() {
         enter(Phase.NONE, null);
     }

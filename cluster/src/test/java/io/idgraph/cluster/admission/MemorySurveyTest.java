@@ -24,7 +24,7 @@ class MemorySurveyTest {
 
     @Test
     void onlyTheTenantsOwnLinksLeaveRoomForItsWorstBlock() {
-        var own = new MemorySurvey.Use(MIB, 0, new BlockReserve(390 * MIB, 20 * MIB));
+        var own = new MemorySurvey.Use(MIB, 0, new BlockReserve(410 * MIB));
 
         var survey =
                 MemorySurvey.take(new Int2ObjectOpenHashMap<>(Map.of(1, own)), own, 400 * MIB, 500 * MIB, ceilings);

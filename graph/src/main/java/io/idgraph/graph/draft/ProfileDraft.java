@@ -18,8 +18,6 @@ public final class ProfileDraft {
     public IdLineage lineage = new IdLineage();
     long handle;
     boolean changed;
-    /** Whether it is big, and yet kept as bytes for want of room. */
-    boolean staysBytes;
 
     private Edition edition;
 
@@ -44,7 +42,6 @@ public final class ProfileDraft {
         handle = storedHandle;
         profile = stored;
         changed = false;
-        staysBytes = false;
         lineage.startFrom(stored, edition);
     }
 
@@ -53,7 +50,6 @@ public final class ProfileDraft {
         handle = UNBORN;
         profile = spare;
         changed = true;
-        staysBytes = false;
         lineage.startNew();
     }
 

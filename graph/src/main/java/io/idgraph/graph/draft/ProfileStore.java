@@ -5,6 +5,7 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Counters;
@@ -39,10 +40,8 @@ public final class ProfileStore {
         firstNewAge = home.counters().identifiers;
     }
 
-    /** For a big profile that had no room to become live. It is decoded and encoded for each event. */
-    public void keepAsBytes(ProfileDraft draft) {
-        draft.staysBytes = true;
-        work.addBytes(draft.profile.bytes());
+    void countUnpacking(ProfileReader reader) {
+        work.addUnpacking(reader.takeUnpackedBytes());
     }
 
     /** Returns false after a step of copying one of the event's giants for an open scan, if more are needed. */
@@ -103,7 +102,7 @@ public final class ProfileStore {
     }
 
     private void store(ProfileDraft draft, Profile profile) {
-        if (PackedProfile.fits(profile) || draft.staysBytes) {
+        if (PackedProfile.fits(profile)) {
             record.resize(0);
             profile.writeTo(record);
             sliceOf(draft.handle).putProfile(draft.handle, record.array(), 0, record.size());

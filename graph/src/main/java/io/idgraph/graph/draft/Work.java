@@ -49,6 +49,11 @@ public final class Work {
         units += bytes / BYTES_PER_UNIT;
     }
 
+    /** For big profiles, each of which may have had another one packed. */
+    public void addUnpacking(long bytes) {
+        addBytes(2 * bytes);
+    }
+
     public void addEdgesSeen(long edges) {
         units += edges / EDGES_PER_UNIT;
     }

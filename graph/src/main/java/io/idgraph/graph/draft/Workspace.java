@@ -27,6 +27,8 @@ public final class Workspace {
     /** The first {@link #draftCount} are in use. */
     private final List<ProfileDraft> drafts;
 
+    private final Pins pins;
+
     private int endCount;
     private int draftCount;
 
@@ -38,11 +40,12 @@ public final class Workspace {
         this.home = home;
         this.slice = slice;
         this.store = store;
+        pins = new Pins(slice.objects());
     }
 
     /** Looks up each of the event's identifiers that has no bit in {@code leftOut}, and puts them in order of strength. */
     public void load(EventCursor event, long[] keys, int leftOut) {
-        draftCount = 0;
+        release();
         endCount = event.identifierCount() - Integer.bitCount(leftOut);
         for (int i = 0, rest = ~leftOut; i < endCount; i++, rest &= rest - 1) {
             int at = Integer.numberOfTrailingZeros(rest);
@@ -66,11 +69,22 @@ public final class Workspace {
 
     /** Looks up one identifier, in place of an event's. */
     public End load(Identifier identifier) {
-        draftCount = 0;
+        release();
         endCount = 1;
         ends[0].pointAt(identifier, home);
         locate(ends[0]);
         return ends[0];
+    }
+
+    /** Lets the profiles leave the heap again. Must follow the last {@link #load}, once they are saved. */
+    public void release() {
+        draftCount = 0;
+        pins.clear();
+    }
+
+    /** False if the heap cannot keep its profiles beside those of other events that have paused. */
+    public boolean mayPause() {
+        return pins.allowPause();
     }
 
     /** {@link Slice#NO_HANDLE} unless all the identifiers are in one profile. */
@@ -163,8 +177,9 @@ public final class Workspace {
                 ProfileDraft draft = takeDraft();
                 Profile profile = reader.unpack(draft.spare);
                 draft.openStored(handle, profile);
-                if (reader.isBigAsBytes()) {
-                    store.keepAsBytes(draft);
+                if (draft.isLive()) {
+                    pins.add(store.sliceOf(handle), handle);
+                    store.countUnpacking(reader);
                 }
                 placeIfMember(end, draft);
                 draftCount -= end.exists() ? 0 : 1;

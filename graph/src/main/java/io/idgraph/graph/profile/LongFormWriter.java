@@ -7,7 +7,6 @@ import io.idgraph.wire.ByteWriter;
 
 /** Writes a {@link ProfileRecord} in the long form, some members or edges at a time. The profile must not change meanwhile. */
 public final class LongFormWriter {
-    private static final int USUAL_BYTES_PER_ENTRY = 14;
     private static final Section[] SECTIONS = Section.values();
 
     private enum Section {
@@ -80,7 +79,7 @@ public final class LongFormWriter {
 
     private void writeHead() {
         int edges = profile.edges().size();
-        out.reserve(profile.members().byteSize() + USUAL_BYTES_PER_ENTRY * (numbered + edges));
+        out.reserve(Math.toIntExact(profile.packedBytes()));
         Twins twins = profile.twins();
         if (twins != null) {
             out.u8(LONG_FORM).u8(OTHER_FORM).blob(twins.membersOfSecond(numbers).toByteArray());

@@ -3,7 +3,6 @@ package io.idgraph.graph.profile;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedText;
-import io.idgraph.graph.table.RecordTable;
 import java.util.Arrays;
 
 /**
@@ -20,8 +19,6 @@ public final class PartingWeight {
     /** What cutting each of the heaviest members would add, lightest first. One block names no more than these. */
     private final long[] hubs = new long[Event.IDENTIFIERS_MAX];
 
-    private long piecesOnHeapBytes;
-
     /** What so many cuts add if all their ends are as long as can be. */
     public static long atWorst(long cuts) {
         return ofCuts(cuts, PackedText.BYTES_MAX, cuts * PackedText.BYTES_MAX);
@@ -30,6 +27,11 @@ public final class PartingWeight {
     /** The same if one end of each is known. */
     public static long atWorst(Identifier blocked, long cuts) {
         return ofCuts(cuts, blocked.packed().length, cuts * PackedText.BYTES_MAX);
+    }
+
+    /** What so many links of two identifiers, with this many bytes in all, can add to the weight of a hub. */
+    public static long ofLinks(int links, int bytes) {
+        return ofCuts(links, 0, bytes);
     }
 
     /** What a block adds to this profile and its twin, if it is in either. A hub's partners are sampled. */
@@ -55,24 +57,16 @@ public final class PartingWeight {
 
     void addMember(int length, long degree, long partnerBytes) {
         offer(ofCuts(degree, length, partnerBytes));
-        long piece = BYTES_PER_CUT + (long) length + Math.min(partnerBytes, Partners.LIST_BYTES_MAX);
-        piecesOnHeapBytes += RecordTable.keepsOnHeap(piece) ? piece : 0;
     }
 
     public void include(PartingWeight other) {
         for (long hub : other.hubs) {
             offer(hub);
         }
-        piecesOnHeapBytes += other.piecesOnHeapBytes;
     }
 
     public long bytes() {
         return Arrays.stream(hubs).sum();
-    }
-
-    /** The part of the bytes that is in pieces with so many held partners that they stay on the heap. */
-    public long heapBytes() {
-        return Math.min(piecesOnHeapBytes, bytes() / COPIES_OF_AN_END);
     }
 
     private void offer(long hub) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A profile that can be changed. A small one is unpacked into a reusable instance for the length of an event; a big one
- * lives as an instance for good. Members are known by their numbers in {@link #members}.
+ * lives as an instance while the heap has room. Members are known by their numbers in {@link #members}.
  *
  * <p>Members that leave in a split leave holes, so a split costs only what the leaving side costs. Removing the holes
  * keeps the order of members and edges, and nothing that the rules decide depends on more than that order.
@@ -32,6 +32,8 @@ public final class Profile implements LargeRecord, Tally {
     private static final long OWNS_LAST = 1L << 62;
     private static final int COMPACT_FOR_GUESTS_OF_ONE_IN = 8;
     private static final int HOLES_PER_MEMBER_OF_A_GIANT = 3;
+    private static final int USUAL_BYTES_PER_ENTRY = 14;
+    private static final int QUICKLY_UNPACKED_BYTES_MAX = 256 << 10;
     private static final int NO_OWNER = -1;
 
     private final IdentifierList members;
@@ -427,6 +429,19 @@ public final class Profile implements LargeRecord, Tally {
         return OBJECT_BYTES + members.heapBytes() + times.heapBytes() + edges.heapBytes() + holds.heapBytes();
     }
 
+    @Override
+    public long packedBytes() {
+        return withoutHoles(members.byteSize())
+                + (long) USUAL_BYTES_PER_ENTRY * (members.size() + edges.size())
+                + holds.listBytes();
+    }
+
+    /** Unpacking closes the holes. */
+    @Override
+    public long reservedBytes() {
+        return members.size() > GIANT_ABOVE || packedBytes() > QUICKLY_UNPACKED_BYTES_MAX ? withoutHoles(bytes()) : 0;
+    }
+
     public Weighing weighing() {
         if (weighing == null) {
             weighing = new Weighing(members, edges);
@@ -501,6 +516,10 @@ public final class Profile implements LargeRecord, Tally {
         holds.put(number, other.holds.stored(member));
         formerIds().put(number, other.formerIds().of(member));
         return enrol(number, other.age(member), other.seen(member), other.history(member));
+    }
+
+    private long withoutHoles(long bytes) {
+        return hasHoles() ? bytes * members.size() / members.slots() : bytes;
     }
 
     private void considerAsOwner(int member) {

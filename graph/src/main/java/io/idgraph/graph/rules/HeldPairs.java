@@ -114,6 +114,7 @@ final class HeldPairs {
         for (int i = 0; i < elsewhere.draftCount(); i++) {
             event.profiles().save(elsewhere.draft(i));
         }
+        elsewhere.release();
     }
 
     private void drop(End member, End partner, Watcher watcher) {

@@ -72,7 +72,7 @@ public final class Repeats {
         if (viewIfPacked(slice, profileKey)) {
             return applyInView(slice, profileKey, link, edition);
         }
-        if (!reader.fetch(slice, handle) || reader.isBigAsBytes() || !isRepeat(link, edition)) {
+        if (!reader.fetch(slice, handle) || !isRepeat(link, edition)) {
             return false;
         }
         Profile live = reader.live();
@@ -88,7 +88,12 @@ public final class Repeats {
         return true;
     }
 
-    /** The same if the slice's cache knows where the link's marks are. */
+    /** Of the profiles that {@link #apply} has made live since the last call. */
+    long takeUnpackedBytes() {
+        return reader.takeUnpackedBytes();
+    }
+
+    /** Like {@link #apply}, if the slice's cache knows where the link's marks are. */
     boolean applyIfKnown(Slice slice, Scouted link, Edition edition) {
         if (!slice.findRepeat(link.firstHash, link.secondHash, packed) || !onlyRaisesMarks(link.event, edition)) {
             return false;

@@ -5,6 +5,8 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.table.RecordVisitor;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The giants whose turn in a {@link SliceScan} has come. Writing one out can take 70 ms, so it goes in steps. */
@@ -12,24 +14,11 @@ final class OwedGiants {
     private static final int ITEMS_PER_STEP_MAX = 1 << 14;
 
     private final Store store;
-    private final Long2ObjectLinkedOpenHashMap<Copy> byKey = new Long2ObjectLinkedOpenHashMap<>(0);
 
-    private static final class Copy {
-        final Profile giant;
-        final ByteWriter record = new ByteWriter(0);
+    /** Null until the copy begins, so that the giant can leave the heap meanwhile. */
+    private final Long2ObjectLinkedOpenHashMap<@Nullable Copy> byKey = new Long2ObjectLinkedOpenHashMap<>(0);
 
-        @Nullable
-        LongFormWriter writer;
-
-        Copy(Profile giant) {
-            this.giant = giant;
-        }
-
-        boolean advance(int items) {
-            writer = writer == null ? new LongFormWriter(giant, record) : writer;
-            return writer.advance(items);
-        }
-    }
+    private record Copy(ByteWriter record, BooleanSupplier advance) {}
 
     OwedGiants(Store store) {
         this.store = store;
@@ -45,20 +34,21 @@ final class OwedGiants {
 
     /** Returns whether the key has a giant, which is then owed. */
     boolean addIfGiant(long key) {
-        if (store.keepsBigProfilesLive && store.profiles().live(key) instanceof Profile profile && profile.isGiant()) {
-            byKey.put(key, new Copy(profile));
-            return true;
+        boolean isGiant = store.keepsBigProfilesLive && store.profiles().isGiant(key);
+        if (isGiant) {
+            byKey.put(key, null);
         }
-        return false;
+        return isGiant;
     }
 
     /** Returns whether the key is owed no longer. The step that completes its record hands that over. */
     boolean copySome(long key, RecordVisitor taker) {
-        Copy copy = byKey.get(key);
-        if (copy == null) {
+        if (!byKey.containsKey(key)) {
             return true;
         }
-        if (!copy.advance(Math.min(ITEMS_PER_STEP_MAX, copy.giant.size()))) {
+        Copy copy = Objects.requireNonNullElseGet(byKey.get(key), () -> beginCopy(key));
+        if (!copy.advance.getAsBoolean()) {
+            byKey.put(key, copy);
             return false;
         }
         byKey.remove(key);
@@ -68,5 +58,14 @@ final class OwedGiants {
 
     void clear() {
         byKey.clear();
+    }
+
+    private Copy beginCopy(long key) {
+        ByteWriter record = new ByteWriter(0);
+        if (store.profiles().live(key) instanceof Profile giant && giant.isGiant()) {
+            var writer = new LongFormWriter(giant, record);
+            return new Copy(record, () -> writer.advance(Math.min(ITEMS_PER_STEP_MAX, giant.size())));
+        }
+        return new Copy(record, () -> store.profiles().read(key, record));
     }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches profiles from slices, one at a time: a small one as a copy of its bytes, a big one as its live object. */
 public final class ProfileReader {
+    private static final int KEPT_BYTES_MAX = 1 << 20;
+
     private final ByteWriter record = new ByteWriter(0);
     private @Nullable Profile live;
     /** The big profile that {@link #look} decoded last, which no slice holds. */
@@ -22,21 +24,30 @@ public final class ProfileReader {
 
     private long decodedHandle;
 
-    /** Returns false if the slice has no such profile. A big profile that was stored as bytes is live from now on, if there is room. */
+    private long unpackedBytes;
+
+    /** Returns false if the slice has no such profile. A big profile that was stored as bytes becomes live. */
     public boolean fetch(Slice slice, long handle) {
-        if (!peek(slice, slice.keys().profile(handle))) {
+        long profileKey = slice.keys().profile(handle);
+        if (!peek(slice, profileKey)) {
             return false;
         }
-        if (isBigAsBytes() && slice.mayKeepLive()) {
-            live = Profile.read(slice.keys(), reader());
-            slice.keepLive(handle, live);
+        if (isBigAsBytes()) {
+            makeLive(slice, profileKey);
         }
         return true;
     }
 
+    /** Of the profiles that have become live since the last call. */
+    public long takeUnpackedBytes() {
+        long taken = unpackedBytes;
+        unpackedBytes = 0;
+        return taken;
+    }
+
     /**
-     * Like {@link #fetch}, for reads, which must leave nothing behind: a live profile takes several times the room of
-     * its bytes, and only writes are admitted by the room that is left. The tenant must not change between two calls.
+     * Like {@link #fetch}, for reads, which leave all but a giant as it is stored, so that other threads can go on reading the
+     * slice. The tenant must not change between two calls.
      */
     public boolean look(Slice slice, long handle) {
         if (decoded != null && handle == decodedHandle) {
@@ -66,15 +77,17 @@ public final class ProfileReader {
         return false;
     }
 
-    /** Like {@link #fetch}, by the profile's key, and leaves a big profile stored as it is. */
+    /** Like {@link #fetch}, by the profile's key, and leaves all but a giant stored as it is. */
     public boolean peek(Slice slice, long profileKey) {
         live = (Profile) slice.liveProfileAt(profileKey);
-        return live != null || slice.readProfileAt(profileKey, record);
-    }
-
-    /** Whether the profile fetched last is neither live nor packed. It can then only be {@link #unpack}ed. */
-    public boolean isBigAsBytes() {
-        return live == null && !PackedProfile.isPacked(record.array(), 0);
+        if (live != null) {
+            return true;
+        }
+        boolean exists = slice.readProfileAt(profileKey, record);
+        if (slice.hasGiantAt(profileKey)) {
+            makeLive(slice, profileKey);
+        }
+        return exists;
     }
 
     /** The profile fetched last: the live object if there is one, and else the spare, filled from the record. */
@@ -126,6 +139,17 @@ public final class ProfileReader {
     /** Points the view at what {@link #packed} gives. */
     public void view(RecordView view) {
         view.of(record.array(), 0, record.size());
+    }
+
+    private boolean isBigAsBytes() {
+        return live == null && !PackedProfile.isPacked(record.array(), 0);
+    }
+
+    private void makeLive(Slice slice, long profileKey) {
+        live = Profile.read(slice.keys(), reader());
+        unpackedBytes += record.size();
+        record.clear(KEPT_BYTES_MAX);
+        slice.keepLive(profileKey, live);
     }
 
     private ByteReader reader() {

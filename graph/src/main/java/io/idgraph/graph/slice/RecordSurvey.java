@@ -35,7 +35,7 @@ public final class RecordSurvey implements WriteWatcher, AutoCloseable {
     private final Entries entries = new Entries();
     private final ByteWriter copy = new ByteWriter(0);
 
-    /** Live records that the cursor has passed. Each can be a giant, and so gets a step of its own. */
+    /** Giants and live records that the cursor has passed. Each gets a step of its own. */
     private final LongLinkedOpenHashSet owed = new LongLinkedOpenHashSet(0);
 
     private long cursor;
@@ -80,8 +80,8 @@ public final class RecordSurvey implements WriteWatcher, AutoCloseable {
             show(owed.removeFirstLong());
         }
         int listed = entries.size();
-        if (shownAhead.size() > 0 || records.heapBytes() > 0) {
-            entries.removeKeys(key -> isShown(key) || (records.live(key) != null && owed.add(key)));
+        if (shownAhead.size() > 0 || table == Table.PROFILES) {
+            entries.removeKeys(key -> isShown(key) || (records.cacheEntry(key) != null && owed.add(key)));
         }
         records.visit(entries, (_, record, offset, length) -> visitor.bytes(record, offset, length));
         if (isDone()) {

@@ -103,15 +103,9 @@ public final class ScratchSlice extends Slice {
         profiles.put(keys().profile(handle), live);
     }
 
-    /** Every replica must take the same path through an epoch, and a read set is bounded. */
     @Override
-    public boolean mayKeepLive() {
-        return true;
-    }
-
-    @Override
-    public void keepLive(long handle, LargeRecord live) {
-        profiles.keepLive(keys().profile(handle), live);
+    void keepLive(long profileKey, LargeRecord live) {
+        profiles.keepLive(profileKey, live);
     }
 
     @Override

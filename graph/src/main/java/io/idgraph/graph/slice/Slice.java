@@ -5,6 +5,7 @@ import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.ObjectCache;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.graph.table.PagedTable;
 import io.idgraph.graph.table.Prefetch;
@@ -50,7 +51,7 @@ public class Slice implements AutoCloseable {
         profiles = store.profiles();
     }
 
-    /** A giant is too large to decode for each read, so here it is live, and counted so, from the moment it comes. */
+    /** A giant is too large to decode for each read, so here it is decoded, and counted so, the moment it comes. */
     public static Slice forGiants(Keys keys, Memory memory) {
         Slice giants = new Slice(keys, memory);
         giants.store.keepsBigProfilesLive = true;
@@ -111,7 +112,7 @@ public class Slice implements AutoCloseable {
         return profiles.read(profileKey, into);
     }
 
-    /** The profile as an object, if it is kept as one. */
+    /** The profile as an object, if it is kept as one just now. */
     public @Nullable LargeRecord liveProfileAt(long profileKey) {
         return profiles.live(profileKey);
     }
@@ -124,20 +125,34 @@ public class Slice implements AutoCloseable {
         store.put(Table.PROFILES, keys.profile(handle), record, offset, length);
     }
 
+    /** Whether the profile is too large to decode for each read. It is live unless the heap is short. */
+    public final boolean hasGiantAt(long profileKey) {
+        return profiles.isGiant(profileKey);
+    }
+
+    /** Whether {@link #liveProfiles} lacks a giant. */
+    public final boolean hasPackedGiants() {
+        return profiles.hasPackedGiants();
+    }
+
+    /** By which a live profile can be pinned. None of a {@link ScratchSlice} needs that. */
+    public final ObjectCache.@Nullable Entry cacheEntryOf(long handle) {
+        return profiles.cacheEntry(keys.profile(handle));
+    }
+
+    public final ObjectCache objects() {
+        return memory.objects();
+    }
+
     /** Keeps a profile as an object. Call it again after changing the object, so that its size is counted. */
     public void putProfile(long handle, LargeRecord live) {
         beforeChange(handle);
-        keepLive(handle, live);
-    }
-
-    /** Whether there is room to {@link #keepLive} a record that is bytes, as all are after a restart or a move. */
-    public boolean mayKeepLive() {
-        return store.keepsBigProfilesLive || memory.hasHeapToSpare();
+        keepLive(keys.profile(handle), live);
     }
 
     /** Swaps a record's bytes for the object they decode to. This is not a write. */
-    public void keepLive(long handle, LargeRecord live) {
-        profiles.put(keys.profile(handle), live);
+    void keepLive(long profileKey, LargeRecord live) {
+        profiles.put(profileKey, live);
     }
 
     /** Lets open scans copy a little more of a giant. Once this returns true, {@link #beforeChange} is quick. */
@@ -438,9 +453,9 @@ public class Slice implements AutoCloseable {
         return store.bytes();
     }
 
-    /** The part of {@link #bytes} that is on the Java heap. */
+    /** The part of {@link #bytes} that is reserved on the Java heap for giants. */
     public long heapBytes() {
-        return store.heapBytes();
+        return profiles.heapBytes();
     }
 
     /** Gives all pages back to the pool, which leaves the slice empty. Open scans fail. */

@@ -100,14 +100,6 @@ final class Store {
         return bytes;
     }
 
-    long heapBytes() {
-        long bytes = 0;
-        for (Records table : records) {
-            bytes += table.heapBytes();
-        }
-        return bytes;
-    }
-
     /** The record, or nothing if it is absent. Valid until the next read. */
     ByteReader read(Table table, long key) {
         records(table).read(key, emptiedRecord());

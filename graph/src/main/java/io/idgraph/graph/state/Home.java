@@ -93,7 +93,7 @@ public final class Home implements AutoCloseable {
         erasures = new Erasures(giants, counters, blocklist);
         eventTimes = new EventTimes(giants);
         recentLinks = new RecentLinks(giants, counters);
-        spareGiant = new SpareGiant(keys);
+        spareGiant = new SpareGiant(keys, memory.objects());
     }
 
     public Keys keys() {
@@ -425,7 +425,6 @@ public final class Home implements AutoCloseable {
 
     public long bytes() {
         return giants.bytes()
-                + spareGiant.bytes()
                 + blocklist.bytes()
                 + repairs.bytes()
                 + erasures.bytes()
@@ -436,6 +435,7 @@ public final class Home implements AutoCloseable {
 
     @Override
     public void close() {
+        spareGiant.drop();
         giants.close();
     }
 

@@ -131,7 +131,7 @@ public final class Keys {
     }
 
     /** Scatters 48-bit values one to one: each step can be undone. */
-    private static long permute(long value) {
+    static long permute(long value) {
         long mixed = value * FIRST_FACTOR & MASK;
         mixed = (mixed ^ mixed >>> 24) * SECOND_FACTOR & MASK;
         mixed = (mixed ^ mixed >>> 23) * THIRD_FACTOR & MASK;

@@ -19,8 +19,8 @@ public final class Memory {
 
     static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_BYTES);
 
-    /** Well below the half of the heap at which writes are refused. */
-    private static final int SPARE_BELOW_ONE_IN = 4;
+    /** Of the heap, until the node has seen how much it can spare. */
+    private static final int FOR_OBJECTS_ONE_IN = 4;
 
     final Prefetch prefetch = new Prefetch();
 
@@ -40,7 +40,7 @@ public final class Memory {
 
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private final RepeatCache repeats = new RepeatCache(this);
-    private final long spareBelowBytes;
+    private final ObjectCache objects;
     private final FreshPages fresh;
     private final SparePages spare;
     private long usedBytes;
@@ -54,18 +54,18 @@ public final class Memory {
 
     /** @param background gets tasks that only spare this thread a wait. It may run them late, or never */
     public Memory(SparePages spare, Executor background) {
-        this(Runtime.getRuntime().maxMemory() / SPARE_BELOW_ONE_IN, spare, background);
+        this(Runtime.getRuntime().maxMemory() / FOR_OBJECTS_ONE_IN, spare, background);
     }
 
-    /** @param spareBelowBytes up to which {@link #heapBytes} there is heap to spare */
-    public Memory(long spareBelowBytes) {
-        this(spareBelowBytes, new SparePages(), _ -> {});
+    /** @param objectBytesMax the first limit of its {@link #objects} */
+    public Memory(long objectBytesMax) {
+        this(objectBytesMax, new SparePages(), _ -> {});
     }
 
-    private Memory(long spareBelowBytes, SparePages spare, Executor background) {
+    private Memory(long objectBytesMax, SparePages spare, Executor background) {
         this.spare = spare;
         fresh = spare.newSource(background);
-        this.spareBelowBytes = spareBelowBytes;
+        objects = new ObjectCache(objectBytesMax);
         Arrays.setAll(freeBlocks, _ -> new LongArrayList());
     }
 
@@ -73,24 +73,23 @@ public final class Memory {
         return repeats;
     }
 
-    /** What the tables hold now, including the large records that they keep on the Java heap. */
+    public ObjectCache objects() {
+        return objects;
+    }
+
+    /** What the tables hold now, including their {@link LargeRecord}s. */
     public long usedBytes() {
         return usedBytes;
     }
 
-    /** The part of {@link #usedBytes} that is on the Java heap. */
+    /** The part of {@link #usedBytes} that is {@link LargeRecord#reservedBytes}. */
     public long heapBytes() {
         return heapBytes;
     }
 
-    /** Rises whenever a record on the heap changes, which may leave its size as it was. */
+    /** Rises whenever a live record changes, which may leave its size as it was. */
     public long heapWrites() {
         return heapWrites;
-    }
-
-    /** Whether a record may take more of the heap than it needs, for the sake of speed. */
-    public boolean hasHeapToSpare() {
-        return heapBytes < spareBelowBytes;
     }
 
     /** All pages ever handed out. Free ones are used again, and stay resident until then. Any thread may ask. */
@@ -128,9 +127,9 @@ public final class Memory {
         }
     }
 
-    void countHeapBytes(long change) {
+    void countObjects(long change, long changeOfReserved) {
         usedBytes += change;
-        heapBytes += change;
+        heapBytes += changeOfReserved;
         heapWrites++;
     }
 

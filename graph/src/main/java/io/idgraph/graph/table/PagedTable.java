@@ -62,11 +62,6 @@ public final class PagedTable implements Records {
     }
 
     @Override
-    public long heapBytes() {
-        return singles.heapBytes();
-    }
-
-    @Override
     public boolean contains(long key) {
         return find(key) != ABSENT || singles.contains(key);
     }

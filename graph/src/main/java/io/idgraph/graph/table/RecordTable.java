@@ -1,7 +1,6 @@
 package io.idgraph.graph.table;
 
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.Objects;
@@ -12,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A map from hashed 48-bit keys to records of any length.
  *
  * <p>A {@link SlotTable} gives the address of a record's cell, which holds its key, its length and its bytes. The key
- * lets {@link CellStack} move a record and the slot follow it. The few records too large for a cell are kept on the Java
- * heap.
+ * lets {@link CellStack} move a record and the slot follow it. Those too large for a cell are among the {@link
+ * LargeRecords}.
  */
 public final class RecordTable implements Records {
     private static final long NO_KEY = -1;
@@ -25,27 +24,10 @@ public final class RecordTable implements Records {
     private static final int IN_USE = 1 << (CellStack.USE_BITS - 1);
 
     private static final int ALIGNMENT_BITS = 2;
-    private static final long ON_HEAP = 0;
-    private static final int HEAP_OVERHEAD_BYTES = 64;
+    private static final long NO_CELL = 0;
 
-    // Never changed. Most tables of a node with many tenants are empty.
-    private static final Long2ObjectOpenHashMap<Counted> NO_LARGE = new Long2ObjectOpenHashMap<>(0);
+    // Most tables of a node with many tenants are empty.
     private static final CellStack[] NO_CELLS = {};
-
-    private record Packed(byte[] content) implements LargeRecord {
-        @Override
-        public void writeTo(ByteWriter out) {
-            out.raw(content);
-        }
-
-        @Override
-        public long bytes() {
-            return content.length;
-        }
-    }
-
-    /** Remembers the size that was counted, since a live record can change. */
-    private record Counted(LargeRecord record, long bytes) {}
 
     final SlotTable slots;
 
@@ -57,7 +39,7 @@ public final class RecordTable implements Records {
 
     private final CellStack.MoveListener onMove = this::followMove;
     private @Nullable CellStack[] cellsBySize = NO_CELLS;
-    private Long2ObjectOpenHashMap<Counted> large = NO_LARGE;
+    private @Nullable LargeRecords large;
 
     // The key used last and its slot's value. An event looks up the same record several times.
     private long recentKey = NO_KEY;
@@ -69,7 +51,6 @@ public final class RecordTable implements Records {
     private long movedSinceTouch;
 
     private long cellBytes;
-    private long heapBytes;
 
     public RecordTable(Memory memory) {
         this(memory, memory.unshared);
@@ -81,11 +62,6 @@ public final class RecordTable implements Records {
         slots = new SlotTable(memory, lock);
     }
 
-    /** Whether a record of this length is too large for a cell. */
-    public static boolean keepsOnHeap(long length) {
-        return HEADER_BYTES + length > CellStack.LARGEST_BYTES;
-    }
-
     @Override
     public long size() {
         return slots.size();
@@ -93,12 +69,12 @@ public final class RecordTable implements Records {
 
     @Override
     public long bytes() {
-        return slots.bytes() + cellBytes + heapBytes;
+        return slots.bytes() + cellBytes + (large == null ? 0 : large.bytes());
     }
 
-    @Override
+    /** The part of {@link #bytes} that is {@link LargeRecord#reservedBytes}. */
     public long heapBytes() {
-        return heapBytes;
+        return large == null ? 0 : large.reservedBytes();
     }
 
     @Override
@@ -108,10 +84,9 @@ public final class RecordTable implements Records {
 
     @Override
     public boolean read(long key, ByteWriter out) {
-
         long value = valueOf(key);
-        if (value == ON_HEAP) {
-            largeRecord(key).writeTo(out);
+        if (value == NO_CELL) {
+            large().read(key, out);
         } else if (value != SlotTable.ABSENT) {
             long cell = value << ALIGNMENT_BITS;
             int length = lengthAt(cell);
@@ -125,10 +100,10 @@ public final class RecordTable implements Records {
     /** Points the view at the record, and returns true, if that lies in a cell. */
     public boolean view(long key, RecordView view) {
         long value = valueOf(key);
-        if (value > ON_HEAP) {
+        if (value > NO_CELL) {
             view.ofCell(cellOf(value) + HEADER_BYTES, lengthAt(cellOf(value)));
         }
-        return value > ON_HEAP;
+        return value > NO_CELL;
     }
 
     /** {@link #read} for any thread. The stamp is checked before each use of an address or a length. */
@@ -149,7 +124,7 @@ public final class RecordTable implements Records {
             return SharedRead.Result.ABSENT;
         }
         long value = read.slotValues.getLong(0);
-        if (value == ON_HEAP) {
+        if (value == NO_CELL) {
             return SharedRead.Result.ON_HEAP;
         }
         long cell = value << ALIGNMENT_BITS;
@@ -165,27 +140,40 @@ public final class RecordTable implements Records {
         return read.holds(lock) ? SharedRead.Result.FOUND : SharedRead.Result.CHANGED;
     }
 
-    /** The object that was put under this key, or null if the record is absent or is plain bytes. */
+    /** The object that was put under this key, or null if the record is absent, or is bytes by now. */
     public @Nullable LargeRecord live(long key) {
-        Counted counted = heapBytes == 0 ? null : large.get(key);
-        return counted == null || counted.record instanceof Packed ? null : counted.record;
+        return large == null ? null : large.live(key);
     }
 
     /** All that {@link #live} can give, in no particular order. */
     public Stream<LargeRecord> allLive() {
-        return large.values().stream().map(Counted::record).filter(record -> !(record instanceof Packed));
+        return large == null ? Stream.empty() : large.allLive();
+    }
+
+    /** Null unless the record is live or a giant. */
+    public ObjectCache.@Nullable Entry cacheEntry(long key) {
+        return large == null ? null : large.cacheEntry(key);
+    }
+
+    /** Whether the record has {@link LargeRecord#reservedBytes}. It need not be live. */
+    public boolean isGiant(long key) {
+        return large != null && large.isGiant(key);
+    }
+
+    public boolean hasPackedGiants() {
+        return large != null && large.hasPackedGiants();
     }
 
     @Override
     public void put(long key, byte[] source, int offset, int length) {
         int recordBytes = HEADER_BYTES + length;
-        if (keepsOnHeap(length)) {
-            put(key, new Packed(Arrays.copyOfRange(source, offset, offset + length)));
+        if (recordBytes > CellStack.LARGEST_BYTES) {
+            leaveCell(key).put(key, source, offset, length);
             return;
         }
         long old = valueOf(key);
         CellStack cells = cellsFor(recordBytes);
-        boolean fits = old > ON_HEAP && cells.equals(cellsAt(cellOf(old)));
+        boolean fits = old > NO_CELL && cells.equals(cellsAt(cellOf(old)));
         long cell = fits ? old << ALIGNMENT_BITS : cells.take();
         lock.beforeWrite();
         Native.putLong(cell, key << LENGTH_BITS | IN_USE | length);
@@ -197,13 +185,9 @@ public final class RecordTable implements Records {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // Any other empty map may be changed.
+    /** The object stays until the {@link ObjectCache} needs its room. */
     public void put(long key, LargeRecord record) {
-        repoint(key, valueOf(key), ON_HEAP);
-        Counted counted = new Counted(record, record.bytes() + HEAP_OVERHEAD_BYTES);
-        large = large == NO_LARGE ? new Long2ObjectOpenHashMap<>(1) : large;
-        large.put(key, counted);
-        countHeapBytes(counted.bytes);
+        leaveCell(key).put(key, record);
     }
 
     /**
@@ -212,12 +196,12 @@ public final class RecordTable implements Records {
      */
     public void patch(long key, int at, byte[] source, int offset, int length) {
         long value = valueOf(key);
-        if (value > ON_HEAP) {
+        if (value > NO_CELL) {
             long cell = value << ALIGNMENT_BITS;
             Objects.checkFromIndexSize(at, length, lengthAt(cell));
             Native.write(cell + HEADER_BYTES + at, source, offset, length);
-        } else if (value == ON_HEAP && largeRecord(key) instanceof Packed packed) {
-            System.arraycopy(source, offset, packed.content, at, length);
+        } else if (value == NO_CELL) {
+            large().patch(key, at, source, offset, length);
         } else {
             throw new IllegalStateException("no packed record to patch");
         }
@@ -301,14 +285,14 @@ public final class RecordTable implements Records {
                 memory.prefetch.loadWholeRecords(cells);
             }
             for (int i = 0; i < count; i++) {
-                if (values[i] > ON_HEAP) {
+                if (values[i] > NO_CELL) {
                     long cell = values[i] << ALIGNMENT_BITS;
                     int length = lengthAt(cell);
                     Native.read(cell + HEADER_BYTES, record, 0, length);
                     visitor.visit(keys[i], record, 0, length);
-                } else if (values[i] == ON_HEAP) {
+                } else if (values[i] == NO_CELL) {
                     ByteWriter whole = new ByteWriter(0);
-                    largeRecord(keys[i]).writeTo(whole);
+                    large().read(keys[i], whole);
                     visitor.visit(keys[i], whole.array(), 0, whole.size());
                 }
             }
@@ -355,7 +339,7 @@ public final class RecordTable implements Records {
         for (int i = 0; i < count; i++) {
             long value = values[i];
             cells[found] = value << ALIGNMENT_BITS;
-            found += value > ON_HEAP ? 1 : 0;
+            found += value > NO_CELL ? 1 : 0;
         }
         return found;
     }
@@ -374,8 +358,19 @@ public final class RecordTable implements Records {
                 cells.clear();
             }
         }
-        large = NO_LARGE;
-        countHeapBytes(-heapBytes);
+        if (large != null) {
+            large.clear();
+            large = null;
+        }
+    }
+
+    private LargeRecords leaveCell(long key) {
+        long old = valueOf(key);
+        if (old != NO_CELL) {
+            repoint(key, old, NO_CELL);
+        }
+        large = large == null ? new LargeRecords(memory) : large;
+        return large;
     }
 
     private void repoint(long key, long old, long value) {
@@ -390,8 +385,8 @@ public final class RecordTable implements Records {
     }
 
     private void release(long key, long value) {
-        if (value == ON_HEAP) {
-            countHeapBytes(-Objects.requireNonNull(large.remove(key)).bytes);
+        if (value == NO_CELL) {
+            large().delete(key);
             return;
         }
         long cell = value << ALIGNMENT_BITS;
@@ -445,13 +440,8 @@ public final class RecordTable implements Records {
         return cells;
     }
 
-    private LargeRecord largeRecord(long key) {
-        return Objects.requireNonNull(large.get(key)).record;
-    }
-
-    private void countHeapBytes(long change) {
-        heapBytes += change;
-        memory.countHeapBytes(change);
+    private LargeRecords large() {
+        return Objects.requireNonNull(large);
     }
 
     private static int lengthAt(long cell) {

@@ -8,9 +8,6 @@ public sealed interface Records permits RecordTable, PagedTable {
 
     long bytes();
 
-    /** The part of {@link #bytes} that is on the Java heap. */
-    long heapBytes();
-
     boolean contains(long key);
 
     /** Appends the record's bytes. Returns false if there is no such record. */

@@ -43,12 +43,15 @@ abstract class EpochFixture {
     List<String> aliasTypes = List.of();
 
     void start(int seed, Keys keys) {
+        start(seed, keys, new Memory(), new Memory());
+    }
+
+    void start(int seed, Keys keys, Memory memory, Memory ofSpread) {
         random = new Random(seed);
-        Memory memory = new Memory();
         home = new Home(keys, memory);
         whole = new Slice(keys, memory);
         expected = new Transcript();
-        spread = new SpreadTenant(keys, random);
+        spread = new SpreadTenant(keys, random, ofSpread);
     }
 
     void startWithLinkedPair() {
@@ -84,6 +87,10 @@ abstract class EpochFixture {
 
     void erase(List<Event> erasures, Set<Op> logged) {
         int pairsMax = home.counts().held() < 200 && random.nextInt(4) == 0 ? 4 : ErasurePlanner.HELD_PAIRS_MAX;
+        erase(erasures, logged, pairsMax);
+    }
+
+    void erase(List<Event> erasures, Set<Op> logged, int pairsMax) {
         for (EventBatch batch : spread.erase(EventBatch.of(erasures), pairsMax)) {
             expected.add(Rules.decide(home, whole, batch, 0, Long.MAX_VALUE));
             logged.add(batch.events().getFirst().op());

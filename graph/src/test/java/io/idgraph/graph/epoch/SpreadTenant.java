@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A tenant run by epochs in one thread. Every choice that must not matter is made at random. */
 final class SpreadTenant {
-    final Memory memory = new Memory();
+    final Memory memory;
     final Transcript transcript = new Transcript();
     Home home;
     Placement placement = Placement.single(1);
@@ -61,6 +61,11 @@ final class SpreadTenant {
     private final SortedMap<Integer, Slice> slices = new TreeMap<>();
 
     SpreadTenant(Keys keys, Random random) {
+        this(keys, random, new Memory());
+    }
+
+    SpreadTenant(Keys keys, Random random, Memory memory) {
+        this.memory = memory;
         this.keys = keys;
         this.random = random;
         home = new Home(keys, memory);

@@ -21,7 +21,7 @@ class RecordTableTest {
     private final SplittableRandom random = new SplittableRandom(2);
 
     @ParameterizedTest(name = "{0} records of up to {1} bytes")
-    @CsvSource({"10, 3000", "3000, 3000", "30000, 40"})
+    @CsvSource({"10, 9000", "3000, 3000", "30000, 40"})
     void behavesLikeAMap(int records, int longest) {
         Map<Long, byte[]> expected = new HashMap<>();
         for (int step = 0; step < 60_000; step++) {
@@ -34,8 +34,9 @@ class RecordTableTest {
                 expected.remove(key);
             } else if (choice == 1 && old != null && old.length > 0) {
                 int at = random.nextInt(old.length);
-                old[at]++;
-                table.patch(key, at, old, at, 1);
+                int length = 1 + random.nextInt(old.length - at);
+                Arrays.fill(old, at, at + length, (byte) step);
+                table.patch(key, at, old, at, length);
             } else {
                 byte[] record = new byte[random.nextInt(longest)];
                 random.nextBytes(record);
@@ -99,7 +100,17 @@ class RecordTableTest {
 
             @Override
             public long bytes() {
+                return 3 << 20;
+            }
+
+            @Override
+            public long packedBytes() {
                 return 1 << 20;
+            }
+
+            @Override
+            public long reservedBytes() {
+                return 0;
             }
         };
         table.put(1, new byte[3], 0, 3);
