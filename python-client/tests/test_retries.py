@@ -236,3 +236,38 @@ def test_a_cluster_that_is_slow_for_all_is_given_time_to_answer(stubs: Stubs, cl
         client.send([("a", link(1)), ("b", link(1))])
         clock.sleep(pause)
     assert [seen.query["timeout"] for seen in stub.seen] == ["1000", "7000", "1000"]
+
+
+def test_links_wait_for_the_time_if_it_is_refused_once(stubs: Stubs) -> None:
+    stub = stubs(first(error(429, "overloaded"), Reply({"now": NOW})))
+    del stub.fixed["/v1/key"]
+    Client(stub.url, "key").tenant("shop").send([link(1)])
+    assert [(seen.path, "sent_at" in seen.query) for seen in stub.seen[2:]] == [("/v1/tenants/shop/events", True)]
+
+
+@pytest.mark.parametrize(("wait", "named"), [(0, "9"), (2, "5")])
+def test_links_that_had_to_wait_mean_the_tenant_of_their_beginning(
+    stubs: Stubs, clock: Clock, wait: int, named: str
+) -> None:
+    stub = stubs(saved)
+    stub.fixed["/v1/key"] = {"last_deletion": 5}
+    shop = Client(stub.url, "key").tenant("shop")
+    shop.send([link(1)])
+    clock.sleep(3)
+    del stub.fixed["/v1/key"]
+    stub.script = first(error(503, "unavailable", wait), Reply({"last_deletion": 9}))
+    shop.send([link(2)])
+    assert stub.seen[-1].query["last_deletion"] == named
+
+
+def test_a_lookup_that_was_overtaken_is_made_again(stubs: Stubs) -> None:
+    def overtake(_: Seen) -> Reply:
+        stub.script = first(profile(3), profile(4))
+        shop.resolve("cookie:c1", members=True)
+        return profile(2)
+
+    stub = stubs(overtake)
+    shop = Client(stub.url, "key").tenant("shop")
+    found = shop.resolve("cookie:c1")
+    assert found
+    assert (found.as_of, stub.seen[-1].query["at_least"]) == (4, "3")

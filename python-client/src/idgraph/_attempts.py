@@ -34,13 +34,19 @@ class Attempts:
         self.last_deletion, self.made = shared.last_deletion, shared.made
         self.doubt = shared.doubt or self.doubt
 
+    def keep_to(self, deletion_heard: int | None) -> None:
+        """Counts the wait so far as an attempt with this number, if there has been none."""
+        if self.made == 0 and self.last_deletion is None and deletion_heard is not None:
+            self.last_deletion, self.made = deletion_heard, 1
+
     def next(self, request: Request[T], deletion_heard: int | None) -> Request[T]:
         """The request for an attempt that begins now."""
         self.made += 1
-        if self.last_deletion is None and deletion_heard is not None:
+        if self.last_deletion is None:
             self.last_deletion = deletion_heard
-            if request.method == "POST" and request.body.startswith(b"{") and _KEYS.fullmatch(request.path):
-                self.request_id = str(uuid4())
+        creates_key = request.method == "POST" and request.body.startswith(b"{") and _KEYS.fullmatch(request.path)
+        if creates_key and self.last_deletion is not None and not self.request_id:
+            self.request_id = str(uuid4())
         if self.last_deletion is not None and _BY_NAME.fullmatch(request.path):
             request = replace(request, query={"last_deletion": self.last_deletion, **request.query})
         if self.request_id:

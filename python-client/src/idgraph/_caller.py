@@ -12,7 +12,7 @@ from typing import Generic
 import msgspec
 
 from ._attempts import Attempts
-from ._errors import NO_ANSWER, IdgraphError, blames_node, leaves_doubt
+from ._errors import NO_ANSWER, IdgraphError, bars_the_call, blames_node, leaves_doubt
 from ._long_polls import LongPolls
 from ._router import Router
 from ._routes import Routes
@@ -24,6 +24,8 @@ FIRST_LOOKUP_SECONDS = 0.5
 OTHER_CLOCK_SECONDS = 2.0
 # Short, since links fail while their dates are too old, and retries if they name an outdated deletion.
 CLOCK_KEPT_SECONDS = 1.0
+# For so long a call prefers a fresh number of the last deletion, since an idle client's may be very old.
+FAILOVER_SECONDS = 1.0
 # A node gives up a call 7 seconds after its `sent_at`.
 EXPIRY_SECONDS = 8.0
 SLOWEST_BYTES_PER_SECOND = 32 << 10
@@ -87,6 +89,12 @@ def _may_repeat(call: Call[T], error: IdgraphError) -> bool:
     return error.temporary and not (deletes and is_by_name and leaves_doubt(error))
 
 
+def _keep_waiting(call: Call[T], failover_end: float) -> None:
+    """A call that could not even ask for the last deletion still means the tenant of its beginning."""
+    if monotonic() >= failover_end:
+        call.attempts.keep_to(call.heard_at_start)
+
+
 class Caller:
     def __init__(self, router: Router, timeout: float, retry_for: float) -> None:
         self.router = router
@@ -130,6 +138,7 @@ class Caller:
         retry_for = self.retry_for if call.retry_for is None else call.retry_for
         deadline = monotonic() + retry_for
         patience = min(FIRST_LOOKUP_SECONDS, retry_for / 2) if call.kind is Kind.LOOKUP else self.timeout
+        failover_end = monotonic() + FAILOVER_SECONDS
         backoff = FIRST_BACKOFF_SECONDS
         upload = 0
         blamed = set(call.blamed)
@@ -167,6 +176,7 @@ class Caller:
             if monotonic() + pause >= deadline:
                 raise call.attempts.outcome(reported)
             sleep(pause)
+            _keep_waiting(call, failover_end)
 
     def _attempt(self, nodes: Sequence[str], call: Call[T], seconds: float) -> Answer[T]:
         if call.attempt:
@@ -184,7 +194,7 @@ class Caller:
             try:
                 self._told[node] = self._ask_time(node, seconds), monotonic()
             except IdgraphError as error:
-                if blames_node(error):
+                if not bars_the_call(error):
                     raise
                 self._told[node] = None, monotonic()
         then, heard = self._told[node]

@@ -80,6 +80,11 @@ def says_nothing_was_saved(error: IdgraphError) -> bool:
     return error.status in (408, 429)
 
 
+def bars_the_call(error: IdgraphError) -> bool:
+    """Whether the key may never make this kind of call, or a proxy never lets it through."""
+    return error.status == 403 or (error.code == "foreign" and error.status != 500 and not error.temporary)
+
+
 def may_be_a_strangers(error: IdgraphError) -> bool:
     """Whether another cluster's node, or another kind of server, would answer a good call so."""
     is_foreign = error.code == "foreign" and error.status != 413 and not error.temporary

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from time import monotonic
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -10,7 +11,7 @@ import msgspec
 from ._answers import ChangePage, Match, Profile, Result, Stats
 from ._backlog import checked_name
 from ._caller import Call, Caller, Kind
-from ._errors import IdgraphError, SendError
+from ._errors import NO_ANSWER, IdgraphError, SendError
 from ._event import Event
 from ._lookups import Lookups
 from ._positions import Positions
@@ -193,24 +194,31 @@ class Tenant:
         identifier: str | None = None,
         attempt: Callable[[int | None], Callable[[str, float], Answer[_Read]]] | None = None,
     ) -> _Read:
+        """Overlapping lookups can be answered out of order, so a plain one that was overtaken is made again."""
+        end = monotonic() + (self._caller.retry_for if deadline is None else deadline)
+        is_repeat = False
         while True:
-            at_least = self._positions.at_least(self.name, asked)
+            at_least = self._positions.at_least(self.name, (asked or 0) if is_repeat else asked)
             call = Call(request(at_least), Kind.LOOKUP, lambda routes: routes.replicas(self.name, identifier), deadline)
             call.attempt = attempt(at_least) if attempt else None
             try:
                 answer = self._caller.call(call).value
             except IdgraphError as error:
                 # That somebody is gone is a read too, and no later one may bring them back.
-                if error.as_of:
-                    self._positions.observe(self.name, error.as_of, by_default_read=at_least is None)
-                if error.code != "position_ahead" or not at_least:
-                    raise
-                self._positions.drop(self.name, at_least)
-                if at_least == asked:
+                is_newest = not error.as_of or self._positions.admit_read(self.name, error.as_of, at_least)
+                is_repeat = error.code != "position_ahead"
+                if not is_repeat and at_least:
+                    self._positions.drop(self.name, at_least)
+                    if at_least == asked:
+                        raise
+                elif is_newest or not attempt:
                     raise
             else:
-                self._positions.observe(self.name, answer.as_of, by_default_read=at_least is None)
-                return answer
+                if self._positions.admit_read(self.name, answer.as_of, at_least) or not attempt:
+                    return answer
+                is_repeat = True
+            if is_repeat and (deadline := end - monotonic()) <= 0:
+                raise IdgraphError(NO_ANSWER, "no_answer", "no current answer came before the deadline")
 
     def _decide(self, event: Event) -> Result:
         try:

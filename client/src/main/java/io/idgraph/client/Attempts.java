@@ -39,12 +39,22 @@ final class Attempts {
         return lastDeletion;
     }
 
+    /** Counts the wait so far as an attempt with this number, if there has been none. */
+    void keepTo(@Nullable Long deletionHeard) {
+        if (made == 0 && lastDeletion == null && deletionHeard != null) {
+            lastDeletion = deletionHeard;
+            made = 1;
+        }
+    }
+
     /** The request for an attempt that begins now. */
     Request next(Request request, @Nullable Long deletionHeard) {
         made++;
-        if (lastDeletion == null && deletionHeard != null) {
+        if (lastDeletion == null) {
             lastDeletion = deletionHeard;
-            requestId = request.createsKey() ? UUID.randomUUID().toString() : null;
+        }
+        if (requestId == null && lastDeletion != null && request.createsKey()) {
+            requestId = UUID.randomUUID().toString();
         }
         Request named = requestId == null ? request : request.withFieldIfAbsent("request_id", requestId);
         return request.changesTenantsByName() ? named.with("last_deletion", lastDeletion) : named;

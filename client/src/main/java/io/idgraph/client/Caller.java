@@ -29,6 +29,9 @@ final class Caller {
     /** By then the node has given up a call that said when it was sent. */
     private static final Duration EXPIRY = RoutedCall.NODE_WAIT.plusSeconds(1);
 
+    /** For so long a call prefers a fresh number of the last deletion, since an idle client's may be very old. */
+    private static final Duration FAILOVER = Duration.ofSeconds(1);
+
     private final Http http;
     private final Router router;
     private final RetryPolicy policy;
@@ -49,12 +52,20 @@ final class Caller {
     private final class Progress {
         final Attempts attempts;
         private final @Nullable Long heardAtStart = lastDeletionHeard;
+        private final Deadline failoverEnd = Deadline.in(FAILOVER);
 
         /** Until when one of them may still take effect. */
         Deadline doubtEnd = Deadline.now();
 
         Progress(Attempts attempts) {
             this.attempts = attempts;
+        }
+
+        /** A call that could not even ask for the number still means the tenant of its beginning. */
+        void keepWaiting() {
+            if (failoverEnd.hasPassed()) {
+                attempts.keepTo(heardAtStart);
+            }
         }
 
         /** A node that has yet to hear of the finalized upgrade tells no number, but takes one. */
@@ -128,10 +139,23 @@ final class Caller {
     /** Whether a retry can be kept from a successor without the ID of its tenant. */
     boolean numbersDeletions(Router.Way way) {
         if (lastDeletionHeard == null) {
-            lastDeletionHeard = NodeTime.lastDeletionIn(
-                    call(new RoutedCall<>(way, NodeTime.REQUEST, Http.WHOLE, policy.deadline(null), null)));
+            lastDeletionHeard = lastDeletion(way);
         }
         return lastDeletionHeard != null;
+    }
+
+    /** Null if the cluster numbers none, or a proxy bars the question. */
+    @Nullable
+    Long lastDeletion(Router.Way way) {
+        try {
+            return NodeTime.lastDeletionIn(
+                    call(new RoutedCall<>(way, NodeTime.REQUEST, Http.WHOLE, policy.deadline(null), null)));
+        } catch (IdgraphException e) {
+            if (e.barsTheCall()) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     private <T> T repeat(RoutedCall<T> asked, Progress progress, Predicate<IdgraphException> endsCall) {
@@ -191,6 +215,7 @@ final class Caller {
             }
             policy.onRetry().accept(failure);
             Deadline.in(pause).await();
+            progress.keepWaiting();
         }
     }
 
@@ -236,7 +261,7 @@ final class Caller {
             URI node, RoutedCall<T> call, Deadline end, Duration upload, Progress progress) {
         if (!clocks.knows(node)) {
             Http.Answer<byte[]> told = askTime(node, end);
-            if (told.failure() != null && told.failure().blamesNode()) {
+            if (told.failure() != null && !told.failure().barsTheCall()) {
                 return Http.Answer.failed(told.failure(), told.retryAfter());
             }
             clocks.told(node, told.body() == null ? OptionalLong.empty() : NodeTime.millisIn(told.body()));

@@ -128,6 +128,11 @@ public final class IdgraphException extends RuntimeException {
                 || (code.startsWith(Http.FOREIGN) && status != 413 && !isTemporary());
     }
 
+    /** Whether the key may never make this kind of call, or a proxy never lets it through. */
+    boolean barsTheCall() {
+        return status == 403 || (code.startsWith(Http.FOREIGN) && status != 500 && !isTemporary());
+    }
+
     /** The position at which a read found nothing, or {@link #NO_POSITION}. */
     long asOf() {
         return asOf;

@@ -8,7 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a client's single lookups share: a queue for each lane to each node, and a sense of how long an answer usually takes. */
@@ -30,6 +34,19 @@ final class Lookups {
 
     private record Slowness(Lane lane, Deadline until) {}
 
+    private static final int ALONE_AT_ONCE_MAX = 64;
+    private static final ThreadPoolExecutor THREADS = new ThreadPoolExecutor(
+            ALONE_AT_ONCE_MAX,
+            ALONE_AT_ONCE_MAX,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Timers.daemons("idgraph-lookup"));
+
+    static {
+        THREADS.allowCoreThreadTimeOut(true);
+    }
+
     private final Http http;
     private final Router router;
     private final RetryPolicy policy;
@@ -48,6 +65,11 @@ final class Lookups {
 
     RetryPolicy policy() {
         return policy;
+    }
+
+    /** For a lookup that names its tenant's ID, which a shared request cannot. */
+    <T> CompletableFuture<T> alone(Supplier<T> lookup) {
+        return CompletableFuture.supplyAsync(lookup, THREADS);
     }
 
     Duration lateAfter() {

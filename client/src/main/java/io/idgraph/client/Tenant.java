@@ -61,11 +61,20 @@ public final class Tenant {
     private final Session session;
     private final @Nullable String id;
 
+    /** Pins it for a key that may only write, and so cannot read the ID. */
+    private final @Nullable Long lastDeletion;
+
     Tenant(Caller caller, Lookups lookups, String name, Consistency consistency) {
-        this(caller, lookups, name, new Session(consistency), null);
+        this(caller, lookups, name, new Session(consistency), null, null);
     }
 
-    private Tenant(Caller caller, Lookups lookups, String name, Session session, @Nullable String id) {
+    private Tenant(
+            Caller caller,
+            Lookups lookups,
+            String name,
+            Session session,
+            @Nullable String id,
+            @Nullable Long lastDeletion) {
         if (!isName(name)) {
             throw new IllegalArgumentException(NAME_RULE);
         }
@@ -75,20 +84,23 @@ public final class Tenant {
         this.path = Request.get("v1", "tenants", name);
         this.session = session;
         this.id = id;
+        this.lastDeletion = lastDeletion;
     }
 
     /**
-     * The tenant that has the name now. Once it is deleted, every call but {@link #resolve} gets 410, even if another has
-     * the name. This has no effect with a key that may not read, or before an upgrade from 0.5.0 is finalized.
+     * The tenant that has the name now. Once it is deleted, every call gets 410, even if another has the name. Its
+     * lookups share no requests. It has no effect behind a proxy that lets only events through.
      */
     public Tenant pinned() {
         try {
-            return new Tenant(caller, lookups, name, session, currentId(failure -> false));
+            return new Tenant(caller, lookups, name, session, currentId(failure -> false), null);
         } catch (IdgraphException e) {
-            if (e.status() == 403) {
-                return this;
+            if (!e.barsTheCall()) {
+                throw e;
             }
-            throw e;
+            return lastDeletion != null
+                    ? this
+                    : new Tenant(caller, lookups, name, session, null, caller.lastDeletion(way()));
         }
     }
 
@@ -235,7 +247,9 @@ public final class Tenant {
     public CompletableFuture<Optional<Profile>> resolveAsync(String identifier, LookupOptions options) {
         return identifier.length() > Lookups.SHARED_LENGTH_MAX
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : Lookup.start(lookups, name, session, identifier, options);
+                : id == null
+                        ? Lookup.start(lookups, name, session, identifier, options)
+                        : lookups.alone(() -> resolve(identifier, Members.of(false), options));
     }
 
     /** The profiles of up to 1,000 identifiers, all read at one position. */
@@ -503,7 +517,8 @@ public final class Tenant {
     private Request addressed(Request request) {
         Request named = request.under(path);
         boolean needsId = id == null && named.administersByName() && !caller.numbersDeletions(way());
-        return named.with("tenant_id", needsId ? idIfReadable() : id);
+        return named.with("tenant_id", needsId ? idIfReadable() : id)
+                .with("last_deletion", named.changesTenantsByName() ? lastDeletion : null);
     }
 
     /** A tenant that cannot be read can still be created or managed, and be deleted by a single attempt. */

@@ -54,6 +54,20 @@ class ExpiringCallsTest {
     }
 
     @Test
+    void linksWaitForTheTimeIfItIsRefusedOnce() {
+        FakeNode.Behaviour usual = node.behaviour;
+        node.behaviour = call -> node.calls.size() == 1 ? Reply.error(429, "overloaded") : usual.answer(call);
+
+        node.client().build().tenant("shop").send(List.of(LINK));
+
+        assertThat(node.targets())
+                .filteredOn(target -> !target.equals(KEY))
+                .singleElement()
+                .asString()
+                .contains("sent_at=");
+    }
+
+    @Test
     void soDoLinks() {
         IdgraphClient client = node.client().build();
         long began = System.nanoTime();

@@ -135,7 +135,7 @@ public final class KafkaCommand implements Callable<Integer> {
                     TenantSource.parse(tenantFrom),
                     stamps ? client.writerWithProfiles(format, bufferBytes) : client.writer(format, bufferBytes));
         }
-        Tenant only = client.tenant(Objects.requireNonNull(tenant));
+        Tenant only = client.tenant(Objects.requireNonNull(tenant)).pinned();
         return Destination.oneTenant(
                 tenant, stamps ? only.writerWithProfiles(format, bufferBytes) : only.writer(format, bufferBytes));
     }

@@ -20,6 +20,9 @@ public interface Destination {
 
     String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event);
 
+    /** Two destinations have the same only if {@link #tenantOf} gives the same for every record. */
+    String naming();
+
     /** The tenant is what {@link #tenantOf} gave. */
     CompletableFuture<Result> add(String tenant, ConsumerRecord<byte[], byte[]> record, byte[] event);
 
@@ -33,6 +36,11 @@ public interface Destination {
             @Override
             public String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
                 return name;
+            }
+
+            @Override
+            public String naming() {
+                return "always " + name;
             }
 
             @Override
@@ -53,6 +61,11 @@ public interface Destination {
             public String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
                 String named = source.tenantOf(record, event);
                 return named != null && Tenant.isName(named) ? named : NO_TENANT;
+            }
+
+            @Override
+            public String naming() {
+                return source.toString();
             }
 
             @Override

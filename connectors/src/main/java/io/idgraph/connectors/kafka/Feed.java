@@ -240,7 +240,7 @@ final class Feed implements ConsumerRebalanceListener {
         }
         Map<TopicPartition, OffsetAndMetadata> stored = new HashMap<>();
         reached.forEach((partition, progress) -> stored.put(
-                partition, Positions.toStored(progress.offset(), storesBookmarks ? progress.bookmarks() : null)));
+                partition, positions.toStored(progress.offset(), storesBookmarks ? progress.bookmarks() : null)));
         try {
             asMember(() -> {
                 consumer.commitSync(stored, KafkaSettings.CALL_TIMEOUT);

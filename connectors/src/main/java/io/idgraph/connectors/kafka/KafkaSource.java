@@ -68,6 +68,7 @@ public final class KafkaSource {
                             ? new SeenTopics(new SeenTopicsTopic(settings, admin, producer))
                             : SeenTopics.inMemory(),
                     settings,
+                    destination.naming(),
                     InstantSource.system());
             Feed feed = new Feed(
                     consumer,

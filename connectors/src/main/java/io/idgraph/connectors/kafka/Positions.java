@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
@@ -49,6 +50,7 @@ final class Positions {
     private final SeenTopics seen;
     private final FirstStart firstStart;
     private final KafkaSettings settings;
+    private final String naming;
     private final InstantSource clock;
     private final Set<TopicPartition> unchecked = new HashSet<>();
     /** Unchecked ones whose brokers did not answer. Asking at every poll would hold up the others. */
@@ -66,18 +68,22 @@ final class Positions {
     /** Where a partition is read from, and the tenants that go on from before that. */
     record Start(OffsetAndMetadata offset, Map<String, Long> behind) {}
 
+    /** @param naming see {@link Destination#naming} */
     Positions(
             Consumer<?, ?> consumer,
             TopicIds topicIds,
             PartitionEnds ends,
             SeenTopics seen,
             KafkaSettings settings,
+            String naming,
             InstantSource clock) {
         this.consumer = consumer;
         this.topicIds = topicIds;
         this.ends = ends;
         this.seen = seen;
         this.settings = settings;
+        // An interceptor can change what a record says of its tenant.
+        this.naming = naming + '\n' + settings.properties().get(ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG);
         this.clock = clock;
         firstStart = new FirstStart(consumer, ends, seen, this::labelsOf, settings, clock);
     }
@@ -138,10 +144,14 @@ final class Positions {
      * An offset may be committed to a later topic of its name. If it had its epoch in Kafka's own field, the consumer
      * would then take that topic's leader for an outdated one, and never fetch from it.
      */
-    static OffsetAndMetadata toStored(OffsetAndMetadata offset, @Nullable Bookmarks bookmarks) {
-        String further = bookmarks == null || bookmarks.behind().isEmpty() ? "" : BOOKMARKS + bookmarks.toText();
+    static OffsetAndMetadata toStored(OffsetAndMetadata offset) {
         String epoch = offset.leaderEpoch().map(it -> ";leader-epoch=" + it).orElse("");
-        return new OffsetAndMetadata(offset.offset(), offset.metadata() + epoch + further);
+        return new OffsetAndMetadata(offset.offset(), offset.metadata() + epoch);
+    }
+
+    OffsetAndMetadata toStored(OffsetAndMetadata offset, @Nullable Bookmarks bookmarks) {
+        String further = bookmarks == null || bookmarks.behind().isEmpty() ? "" : BOOKMARKS + bookmarks.toText(naming);
+        return new OffsetAndMetadata(offset.offset(), toStored(offset).metadata() + further);
     }
 
     private static OffsetAndMetadata fromStored(OffsetAndMetadata stored) {
@@ -155,11 +165,11 @@ final class Positions {
     private void resume(TopicPartition partition, OffsetAndMetadata stored) {
         OffsetAndMetadata offset = fromStored(stored);
         String[] parts = stored.metadata().split(BOOKMARKS, 2);
-        if (parts.length == 1) {
+        Bookmarks bookmarks = parts.length == 1 ? null : Bookmarks.parse(parts[1], naming);
+        if (bookmarks == null) {
             // The consumer may have taken its own position from an offset that has since gone with its topic.
             Membership.ifAssigned(() -> seek(partition, offset));
         } else {
-            var bookmarks = Bookmarks.parse(parts[1]);
             startAt(partition, new OffsetAndMetadata(bookmarks.ahead(), offset.leaderEpoch(), ""), bookmarks.behind());
         }
     }

@@ -48,7 +48,7 @@ abstract class FeedFixture implements Destination {
         kafka.resetsToLatest = "latest".equals(settings.consumer().get("auto.offset.reset"));
         kafka.recordsPerPoll =
                 Integer.parseInt(settings.consumer().get("max.poll.records").toString());
-        var positions = new Positions(kafka, kafka, kafka::ends, seenTopics, settings, () -> now);
+        var positions = new Positions(kafka, kafka, kafka::ends, seenTopics, settings, naming(), () -> now);
         feed = new Feed(
                 kafka,
                 kafka.rereader(),
@@ -87,6 +87,11 @@ abstract class FeedFixture implements Destination {
     @Override
     public String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
         return record.topic();
+    }
+
+    @Override
+    public String naming() {
+        return "the topic";
     }
 
     @Override

@@ -31,10 +31,16 @@ class SharedTopicTest extends FeedFixture {
     private final Map<String, List<Long>> produced = new TreeMap<>();
     private final Map<String, List<Long>> logs = new TreeMap<>();
     private long end;
+    private String prefix = "";
 
     @Override
     public String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
-        return new String(event, 0, 1, UTF_8);
+        return prefix + new String(event, 0, 1, UTF_8);
+    }
+
+    @Override
+    public String naming() {
+        return "the first letter after " + prefix;
     }
 
     @Override
@@ -93,6 +99,27 @@ class SharedTopicTest extends FeedFixture {
     }
 
     @Test
+    void aSourceThatFindsTenantsInAnotherWayPassesOverNoRecord() {
+        produce("a", 1_000);
+        produce("b", 1);
+        serve(20, "b");
+
+        prefix = "copy-";
+        kill();
+        serve(40, "copy-a", "copy-b");
+
+        assertThat(logs.get("copy-a")).isEqualTo(produced.get("a"));
+        assertThat(kafka.committed(well)).isEqualTo(end);
+    }
+
+    /** The text has 1,000 for all but the tenant {@code shop}, which is at 0. */
+    @Test
+    void bookmarksOfRelease060AreNotBelieved() {
+        assertThat(Bookmarks.parse("eJxjYAAB5hdAgpEBBliKM/ILABYDAqs=", naming()))
+                .isNull();
+    }
+
+    @Test
     void aTenantThatRetentionOvertakesGoesOnFromTheOldestRecord() {
         produce("a", 1_000);
         steps(10);
@@ -120,8 +147,8 @@ class SharedTopicTest extends FeedFixture {
         var random = new SplittableRandom(1);
         Map<String, Long> behind = new HashMap<>();
         IntStream.range(0, 5_000).forEach(i -> behind.put("shop-" + i, random.nextLong(1_000_000)));
-        String text = new Bookmarks(1_000_000, behind).toText();
-        Bookmarks kept = Bookmarks.parse(text);
+        String text = new Bookmarks(1_000_000, behind).toText(naming());
+        Bookmarks kept = Bookmarks.parse(text, naming());
 
         assertThat(text).hasSizeLessThan(4_000);
         assertThat(kept.behind()).hasSizeGreaterThan(300);
