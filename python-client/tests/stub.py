@@ -43,6 +43,7 @@ class Reply:
     body: object
     status: int = 200
     headers: dict[str, str] = field(default_factory=dict)
+    is_cut: bool = False
 
 
 # None closes the connection without an answer.
@@ -94,10 +95,11 @@ class _Handler(BaseHTTPRequestHandler):
             reply = self.server.script(seen)
         if reply:
             body = json.dumps(reply.body).encode()
+            length = {} if reply.is_cut else {"Content-Length": str(len(body))}
             self.send_response_only(reply.status)
-            for name, value in {**reply.headers, "Content-Length": str(len(body))}.items():
+            for name, value in {**reply.headers, **length, "Content-Type": "application/json"}.items():
                 self.send_header(name, value)
             self.end_headers()
-            self.wfile.write(body)
+            self.wfile.write(body[:-1] if reply.is_cut else body)
 
     do_DELETE = do_POST = do_PUT = do_GET  # noqa: N815

@@ -35,7 +35,10 @@ def test_retry_after_is_obeyed(stubs: Stubs, clock: Clock, reply: Reply) -> None
     assert sent == resent
 
 
-@pytest.mark.parametrize(("reply", "status"), [(error(503, "unavailable"), 503), (error(429, "overloaded"), 429)])
+@pytest.mark.parametrize(
+    ("reply", "status"),
+    [(error(503, "unavailable"), 503), (error(504, "timeout"), 504), (error(429, "overloaded"), 429)],
+)
 def test_events_fail_as_refused_only_if_no_attempt_may_have_saved_them(stubs: Stubs, reply: Reply, status: int) -> None:
     stub = stubs(first(reply, then=lambda _: error(429, "overloaded", 100)))
     with pytest.raises(SendError) as raised:
@@ -271,3 +274,16 @@ def test_a_lookup_that_was_overtaken_is_made_again(stubs: Stubs) -> None:
     found = shop.resolve("cookie:c1")
     assert found
     assert (found.as_of, stub.seen[-1].query["at_least"]) == (4, "3")
+
+
+def test_an_answer_that_a_proxy_has_ended_early_is_asked_for_again(stubs: Stubs) -> None:
+    stub = stubs(first(replace(profile(1), is_cut=True), profile(2)))
+    assert Client(stub.url, "key").tenant("shop").profile("p").as_of == 2
+
+
+def test_a_call_does_not_start_over_after_a_deletion_that_followed_it(stubs: Stubs) -> None:
+    deleted = {"error": "tenant_deleted", "tenant": "shop", "deletion": 9, "after_sent_at": True}
+    stub = stubs(first(Reply(deleted, 410)))
+    stub.fixed["/v1/key"] = {"now": NOW, "last_deletion": 5}
+    with pytest.raises(IdgraphError, match="tenant_deleted"):
+        Client(stub.url, "key").call("DELETE", "/v1/tenants/shop")

@@ -57,10 +57,12 @@ class Attempts:
     def start_over_after(self, error: IdgraphError) -> bool:
         """Whether the first attempt was refused for a deletion that the client had not heard of.
 
-        That deletion came before any attempt could act, so the next is a first one again.
+        If that came before it was sent, no copy of it can have acted, not even a proxy's. So the next is a first one.
         """
         deletion = error.deletion
-        if self.made != 1 or deletion is None or self.last_deletion is None or deletion.number <= self.last_deletion:
+        if self.made != 1 or deletion is None or deletion.came_later:
+            return False
+        if self.last_deletion is None or deletion.number <= self.last_deletion:
             return False
         self.last_deletion, self.made = deletion.number, 0
         return True

@@ -10,10 +10,11 @@ NO_ANSWER = 0
 
 @dataclass(frozen=True, slots=True)
 class Deletion:
-    """The deletion that keeps an attempt from a name."""
+    """The deletion that keeps an attempt from a name, and whether it came after that attempt was sent."""
 
     tenant: str
     number: int
+    came_later: bool = False
 
 
 @dataclass(eq=False)

@@ -1,6 +1,7 @@
 """One attempt at a request, on one node."""
 
 import os
+import re
 import ssl
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -52,6 +53,7 @@ class _Rejection(msgspec.Struct):
     as_of: int = 0
     tenant: str = ""
     deletion: int = 0
+    after_sent_at: bool = False
 
 
 class Transport:
@@ -85,7 +87,10 @@ class Transport:
         try:
             return Answer(request.decode(body), retry_after)
         except (msgspec.DecodeError, UnicodeDecodeError) as cause:
-            raise IdgraphError(NO_ANSWER, "bad_answer", f"cannot read the answer of {node}: {cause}") from cause
+            # A proxy that speaks HTTP/1.0 to a node cannot tell its death from the end of an answer without a length.
+            is_cut = "Content-Length" not in response.headers and "json" in response.headers.get_content_type()
+            code = "no_answer" if is_cut else "bad_answer"
+            raise IdgraphError(NO_ANSWER, code, f"cannot read the answer of {node}: {cause}") from cause
 
     def close(self) -> None:
         for idle in list(self._idle.values()):
@@ -130,8 +135,11 @@ def _rejection(status: int, body: bytes, retry_after: float) -> IdgraphError:
     try:
         rejection = msgspec.json.decode(body, type=_Rejection)
     except (msgspec.DecodeError, UnicodeDecodeError):
-        rejection = _Rejection("foreign", f"HTTP status {status}")
+        rejection = _Rejection("")
+    # A gateway's error can be JSON too, and must not pass for a node's word on what became of a request.
+    if not re.fullmatch("[a-z_]+" if status < 500 else "unavailable|set_aside", rejection.error):
+        rejection = _Rejection("foreign", rejection.message or f"HTTP status {status}")
     error = IdgraphError(status, rejection.error, rejection.message, retry_after, rejection.as_of)
     if rejection.deletion:
-        error.deletion = Deletion(rejection.tenant, rejection.deletion)
+        error.deletion = Deletion(rejection.tenant, rejection.deletion, rejection.after_sent_at)
     return error

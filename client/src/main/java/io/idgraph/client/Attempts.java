@@ -61,12 +61,16 @@ final class Attempts {
     }
 
     /**
-     * Whether the first attempt was refused for a deletion that the client had not heard of. That deletion came before any
-     * attempt could act, so the next is a first one again.
+     * Whether the first attempt was refused for a deletion that the client had not heard of. If that came before it was
+     * sent, no copy of it can have acted, not even a proxy's. So the next is a first one again.
      */
     boolean startOverAfter(IdgraphException failure) {
         IdgraphException.Deletion deletion = failure.deletion();
-        if (made != 1 || deletion == null || lastDeletion == null || deletion.number() <= lastDeletion) {
+        if (made != 1
+                || deletion == null
+                || deletion.cameLater()
+                || lastDeletion == null
+                || deletion.number() <= lastDeletion) {
             return false;
         }
         lastDeletion = deletion.number();

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.core5.http.ClassicHttpRequest;
@@ -48,6 +50,11 @@ final class Http {
 
     /** Just over the time in which nodes answer. */
     static final Duration ANSWER_TIME = Duration.ofSeconds(10);
+
+    private static final Pattern NODES_CODE = Pattern.compile("[a-z_]+");
+
+    /** A gateway's error can be JSON too, and must not pass for a node's word on what became of a request. */
+    private static final Set<String> NODES_FAILURES = Set.of("unavailable", "set_aside");
 
     /** The slowest link that a node accepts. */
     private static final int SLOWEST_BYTES_PER_SECOND = 32 << 10;
@@ -234,12 +241,25 @@ final class Http {
         try {
             ClassicHttpResponse head = exchange.send(message);
             return head.getCode() / 100 == 2
-                    ? new Answer<>(onSuccess.read(exchange), null, Duration.ZERO)
+                    ? new Answer<>(requireWhole(head, onSuccess.read(exchange)), null, Duration.ZERO)
                     : Answer.failed(rejection(head.getCode(), exchange.readAllBytes()), retryAfterIn(head));
         } catch (IOException | RuntimeException e) {
             exchange.close();
             return Answer.failed(noAnswer(node, e), Duration.ZERO);
         }
+    }
+
+    /** A proxy that speaks HTTP/1.0 to a node cannot tell its death from the end of an answer without a length. */
+    private static <T> T requireWhole(ClassicHttpResponse head, T body) throws IOException {
+        Header type = head.getFirstHeader(HttpHeaders.CONTENT_TYPE);
+        if (body instanceof byte[] bytes
+                && !head.containsHeader(HttpHeaders.CONTENT_LENGTH)
+                && type != null
+                && type.getValue().startsWith("application/json")
+                && !Json.isOneObject(bytes)) {
+            throw new IOException("the answer was cut short");
+        }
+        return body;
     }
 
     private static <T> void abandon(CompletableFuture<Answer<T>> answer, AtomicInteger count) {
@@ -269,9 +289,11 @@ final class Http {
         } catch (IOException notFromIdgraph) {
             error = Json.MAPPER.missingNode();
         }
+        String code = error.path("error").asText();
+        boolean isOfANode = status < 500 ? NODES_CODE.matcher(code).matches() : NODES_FAILURES.contains(code);
         return new IdgraphException(
                 status,
-                error.path("error").asText(FOREIGN + status),
+                isOfANode ? code : FOREIGN + status,
                 error.path("message").asText("HTTP status " + status),
                 null,
                 error.path("as_of").asLong(IdgraphException.NO_POSITION),
@@ -287,7 +309,9 @@ final class Http {
     private static IdgraphException.@Nullable Deletion deletionIn(JsonNode error) {
         return error.has("deletion")
                 ? new IdgraphException.Deletion(
-                        error.path("tenant").asText(), error.path("deletion").asLong())
+                        error.path("tenant").asText(),
+                        error.path("deletion").asLong(),
+                        error.path("after_sent_at").asBoolean())
                 : null;
     }
 }

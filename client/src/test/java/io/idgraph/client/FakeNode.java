@@ -66,6 +66,7 @@ final class FakeNode implements AutoCloseable {
     /** Otherwise the node has no time, and those questions are not among its calls. */
     volatile boolean isAskedTheTime;
 
+    volatile boolean sendsChunks;
     volatile int bytesPerSecond = Integer.MAX_VALUE;
     volatile int stallsAfterBytes = Integer.MAX_VALUE;
 
@@ -113,7 +114,8 @@ final class FakeNode implements AutoCloseable {
             }
             byte[] body = reply.body().getBytes(UTF_8);
             exchange.getResponseHeaders().add("Retry-After", reply.retryAfter());
-            exchange.sendResponseHeaders(reply.status(), body.length + (reply.cutShort() ? 1 : 0));
+            exchange.getResponseHeaders().add("Content-Type", "application/json");
+            exchange.sendResponseHeaders(reply.status(), sendsChunks ? 0 : body.length + (reply.cutShort() ? 1 : 0));
             write(body, exchange.getResponseBody());
         } catch (InterruptedException closing) {
             Thread.currentThread().interrupt();

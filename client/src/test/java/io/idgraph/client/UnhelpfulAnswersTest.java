@@ -41,6 +41,25 @@ class UnhelpfulAnswersTest {
     }
 
     @Test
+    void anAnswerThatAProxyHasEndedEarlyIsAskedForAgain() {
+        node.sendsChunks = true;
+        node.behaviour = call -> Reply.ok(node.calls.size() == 1 ? "{'path':['a:1'" : "{'path':['a:1','b:2']}");
+
+        assertThat(node.client().build().tenant("shop").explain("a:1", "b:2")).containsExactly("a:1", "b:2");
+    }
+
+    @Test
+    void aGatewaysErrorInJsonLeavesTheOutcomeOpen() {
+        node.behaviour = call -> node.calls.size() == 1
+                ? Reply.error(504, "timeout")
+                : new Reply(429, "{\"error\":\"over_quota\"}", "999", false);
+
+        assertThatThrownBy(() -> node.client().build().tenant("shop").send(List.of(Event.link(1, "cookie:c"))))
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(504));
+    }
+
+    @Test
     void aWriterLeavesANodeThatAnswersButCannotSave() {
         cutOff.behaviour = call -> Reply.ok("{'results':[{'status':'retry','reason':'unavailable'}],'retry':1}");
         // Each client begins with a random one of its URLs.

@@ -5,7 +5,6 @@ import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantLineage;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,13 +15,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** Every deletion, kept for ever so that nothing which goes back can undo one. */
 public final class DeletedTenants {
     private final Map<Long, Deletion> byLineage = new LinkedHashMap<>();
     private final Map<String, Integer> erasByName = new HashMap<>();
-    private final Map<String, List<Integer>> numbersByName = new HashMap<>();
+    private final Map<String, List<Integer>> numbersByName = new ConcurrentHashMap<>();
     private final Map<Integer, Set<Long>> rootsByTenant = new HashMap<>();
 
     /** The catalog's version after each name's last deletion. Versions order them without any clock. */
@@ -70,7 +70,7 @@ public final class DeletedTenants {
         return erasByName.getOrDefault(name, 0);
     }
 
-    /** Oldest first. */
+    /** Oldest first. Any thread. */
     public List<Integer> numbersOf(String name) {
         return numbersByName.getOrDefault(name, List.of());
     }
@@ -79,7 +79,7 @@ public final class DeletedTenants {
         if (byLineage.putIfAbsent(deletion.lineage().id(), deletion) == null) {
             erasByName.merge(deletion.name(), deletion.era(), Math::max);
             numbersByName
-                    .computeIfAbsent(deletion.name(), _ -> new ArrayList<>())
+                    .computeIfAbsent(deletion.name(), _ -> new CopyOnWriteArrayList<>())
                     .add(deletion.tenant());
             rootsByTenant
                     .computeIfAbsent(deletion.tenant(), _ -> new HashSet<>())

@@ -6,7 +6,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** When the last deletions and changes of quotas and backups were sent, so that no earlier call undoes them. */
+/** When the last deletions and changes of quotas and backups were sent, so that no earlier call undoes them. Any thread may ask. */
 public final class SettingDates {
     /** A quota's subject is its tenant's ID. */
     public static final int BACKUP = -1;
@@ -17,12 +17,12 @@ public final class SettingDates {
         return BACKUP - 1 - tenant;
     }
 
-    public long of(int subject) {
+    public synchronized long of(int subject) {
         return bySubject.getOrDefault(subject, 0L);
     }
 
     /** Unwraps a dated change, unless it is overtaken. Only recent dates are kept. */
-    Change admit(Change change) {
+    synchronized Change admit(Change change) {
         if (!(change instanceof Change.Dated(int subject, long sentAt, var wrapped))
                 || CallOrder.isOvertaken(sentAt, of(subject))) {
             return change;
@@ -43,7 +43,7 @@ public final class SettingDates {
                 bySubject.entrySet(), (date, item) -> item.zigzag(date.getKey()).zigzag(date.getValue()));
     }
 
-    void restore(ByteReader in) {
+    synchronized void restore(ByteReader in) {
         in.list(item -> bySubject.put(Math.toIntExact(item.zigzag()), item.zigzag()));
     }
 }

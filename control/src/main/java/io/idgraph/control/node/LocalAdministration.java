@@ -145,6 +145,11 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
+    public boolean wasDeletedAfter(String name, long sentAt) {
+        return directory.deletions().hasOvertaken(name, sentAt);
+    }
+
+    @Override
     public long timesInDoubtUntil() {
         return clockSteps.timesInDoubtUntil();
     }

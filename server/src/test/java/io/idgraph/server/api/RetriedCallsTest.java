@@ -33,6 +33,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -212,6 +213,20 @@ class RetriedCallsTest {
         String event = "{tenant:'" + nameOf(path) + "',ts:1,identifiers:['cookie:c1']}";
 
         admin.post("/v1/events?last_deletion=" + before, event).fails(410, "tenant_deleted");
+    }
+
+    @Test
+    void aProxysOwnCopyOfADeletionSparesTheSuccessor() {
+        script.add(node -> {
+            // Far longer than the nodes' clocks differ.
+            new CompletableFuture<>().completeOnTimeout("", 500, TimeUnit.MILLISECONDS).join();
+            node.get().ok();
+            admin.send("PUT", path, "{}").ok();
+            return node.get();
+        });
+
+        assertIsToldOfDeletion(() -> client.tenant(nameOf(path)).delete(nameOf(path)));
+        admin.get(path).ok();
     }
 
     @Test
