@@ -48,14 +48,8 @@ function judgeTyped(found: Findings, past: Past, bid: Of<"typed">): void {
     found.require("limit", given.length === Math.min(all.length, bid.limit ?? 0), evidence);
     if (all.length > 1) {
       const omitted = all.filter((member) => !given.includes(member));
-      const ranked = (until: number) =>
-        [...given, ...omitted].map((member) => ({ member, ...past.lastSeen(member, asOf, until) }));
-      // A repeat changes no version, so a spread tenant's ranking can include sightings from after `as_of`.
-      const until = past.isSpread ? Math.max(asOf, past.receivedBy(bid.reply.ended)) : asOf;
-      found.require("most recent first", isInOrder(ranked(until), given.length), () => ({ bid, seen: ranked(until) }));
-      if (!isInOrder(ranked(asOf), given.length)) {
-        found.count("rankings newer than as_of");
-      }
+      const seen = [...given, ...omitted].map((member) => ({ member, ...past.lastSeen(member, asOf) }));
+      found.require("most recent first", isInOrder(seen, given.length), () => ({ bid, seen }));
     }
   }
 }

@@ -37,7 +37,6 @@ export function keyOf(identifier: string): string {
 
 /** A tenant's profiles at every position, from its change feed. The model has checked that feed against the log. */
 export class Past {
-  readonly isSpread: boolean;
   private readonly splits: Change[];
   private readonly events: { position: number; op: Op; ts: number; keys: string[] }[];
   private readonly owners = new Timelines<{ id: string; spelling: string } | undefined>();
@@ -48,7 +47,6 @@ export class Past {
   private readonly received = new Timelines<number>();
 
   constructor({ changes, log, exchanges }: History) {
-    this.isSpread = log.some((entry) => entry.op === "policy" && entry.partitions > 1);
     for (const { position, to, moved, removed = [] } of changes) {
       for (const identifier of removed) {
         this.owners.set(keyOf(identifier), position, undefined);
@@ -138,9 +136,9 @@ export class Past {
   }
 
   /** The manual does not say whether a held or stale link is a sighting, so these are bounds. */
-  lastSeen(identifier: string, from: number, to: number): { least: number; most: number } {
+  lastSeen(identifier: string, position: number): { least: number; most: number } {
     const key = keyOf(identifier);
-    return { least: this.surelySeen.at(key, from) ?? 0, most: this.perhapsSeen.at(key, to) ?? 0 };
+    return { least: this.surelySeen.at(key, position) ?? 0, most: this.perhapsSeen.at(key, position) ?? 0 };
   }
 
   private owned(keys: string[], position: number): { id: string; spelling: string }[] {

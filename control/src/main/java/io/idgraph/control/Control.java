@@ -226,7 +226,7 @@ public final class Control {
             clockSteps.tick();
         });
         lease.start();
-        readiness.start(local);
+        readiness.start(local, identity::current);
     }
 
     /** The source is asked on the loop at every heartbeat, so it must be cheap. */

@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of policy never undoes one that was sent after it. */
 class LatePolicyTest {
@@ -36,7 +35,6 @@ class LatePolicyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the gateway takes the refusal for passing trouble", withExceptions = AssertionError.class)
     void itsSenderHearsWhyAtOnce() {
         cluster.world.runFor(2_000);
         PolicyChange early = sentNow(5, 0);
@@ -60,7 +58,29 @@ class LatePolicyTest {
     }
 
     @Test
-    void butOneWhoseClientHasHungUpHoweverYoung() {
+    void butOneThatItsClientHasDatedHoweverYoung() {
+        cluster.world.runFor(2_000);
+        PolicyChange early = sentNow(5, -20);
+        assertThat(put("n0", sentNow(1, 0))).isNull();
+        TimeLimit dated = new TimeLimit() {
+            @Override
+            public long millisLeft() {
+                return 7_000;
+            }
+
+            @Override
+            public boolean isDated() {
+                return true;
+            }
+        };
+
+        assertThat(cluster.failureOf("n1", service -> service.within(dated).putTenant("shop", early)))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertThat(hours()).isEqualTo(1);
+    }
+
+    @Test
+    void andOneWhoseClientHasHungUpHoweverYoung() {
         cluster.world.runFor(2_000);
         PolicyChange early = sentNow(5, -100);
         assertThat(put("n0", sentNow(1, 0))).isNull();

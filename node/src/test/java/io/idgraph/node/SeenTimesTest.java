@@ -9,11 +9,13 @@ import io.idgraph.cluster.api.LocalOutcome;
 import io.idgraph.cluster.api.LocalReader;
 import io.idgraph.cluster.api.ReadBarrier;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.query.LookupBatch;
 import io.idgraph.graph.result.Outcomes;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +66,36 @@ class SeenTimesTest {
             assertThat(listed).as("round " + round).isEqualTo(identifiers(device));
         }
         assertThat(fromTables).isGreaterThan(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aRankingIsThatOfItsPosition(int partitions) {
+        TenantEntry shop = cluster.put("shop", partitions);
+        List<Identifier> login = identifiers("login:ada");
+        var deviceAt = new TreeMap<Long, List<Identifier>>();
+
+        for (int round = 0; round < 120; round++) {
+            String device = "device:" + round % 3;
+            String node = "n" + round % 3;
+            long saved = cluster.write("n0", shop, link(3_600_000L * (1 + round), "login:ada", device))
+                    .position(0);
+            deviceAt.put(saved, identifiers(device));
+            cluster.world.runFor(round % 11 * 20L);
+            long atLeast = deviceAt.firstKey();
+
+            Resolution found = cluster.call(node, service -> service.resolve(shop, login, LATEST_DEVICE, atLeast));
+            assertThat(found.profiles().getFirst().members())
+                    .isEqualTo(deviceAt.floorEntry(found.asOf()).getValue());
+
+            LocalReader reader =
+                    cluster.service(node).localReader(shop, cluster.call(node, service -> service.spelling(shop)));
+            var batch = new LookupBatch().fill(login).listing(LATEST_DEVICE);
+            if (reader != null && reader.lookUp(batch, atLeast) == LocalOutcome.ANSWERED) {
+                assertThat(batch.members(0))
+                        .isEqualTo(deviceAt.floorEntry(batch.asOf()).getValue());
+            }
+        }
     }
 
     private LocalReader afterBarrier(LocalReader reader, LookupBatch batch) {

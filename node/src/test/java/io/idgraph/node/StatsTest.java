@@ -118,6 +118,17 @@ class StatsTest {
     }
 
     @Test
+    void aLaterCallerGetsNoCountThatIsTenSecondsBehind() {
+        TenantEntry tenant = populated(1);
+        await(ask("n0", tenant, 0));
+        long saved = cluster.write("n0", tenant, link(2, "login:late", "cookie:late"))
+                .position(0);
+        cluster.world.runFor(10_000);
+
+        assertThat(await(ask("n1", tenant, 0)).asOf()).isEqualTo(saved);
+    }
+
+    @Test
     void aCountOutlivesTheMoveOfItsTenant() {
         TenantEntry tenant = populated(2);
         TenantEntry other = cluster.put("other", 4);

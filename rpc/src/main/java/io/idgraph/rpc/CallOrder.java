@@ -13,8 +13,8 @@ public final class CallOrder {
         return sentAt < lastSentAt && lastSentAt - sentAt < OVERTAKING_MILLIS_MAX;
     }
 
-    /** Such a call's client has not given it up and made another, so its date is not held against it: clocks differ. */
+    /** Such a call has only the time of its receipt, which is not held against it, since nodes' clocks differ a little. */
     public static boolean isFresh(long ageMillis, TimeLimit limit) {
-        return ageMillis < FRESH_MILLIS && limit.millisLeft() >= 0;
+        return !limit.isDated() && ageMillis < FRESH_MILLIS && limit.millisLeft() >= 0;
     }
 }

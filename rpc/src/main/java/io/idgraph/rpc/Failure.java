@@ -24,7 +24,9 @@ public enum Failure {
     /** Between nodes only: the state has moved past what the caller planned for, so it must plan again. */
     OVERTAKEN,
     /** It had no effect. */
-    OVER_QUOTA;
+    OVER_QUOTA,
+    /** Between nodes only, from level 4: it had no effect, since a change that was sent later has come first. */
+    SUPERSEDED;
 
     /** Whether it turns work away for now, and promises that none of it was done. */
     public boolean isRefusal() {

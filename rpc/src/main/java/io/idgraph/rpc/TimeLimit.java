@@ -32,12 +32,22 @@ public interface TimeLimit {
             public long ageMillis() {
                 return whole.ageMillis();
             }
+
+            @Override
+            public boolean isDated() {
+                return whole.isDated();
+            }
         };
     }
 
     /** How long ago the client sent the request, as far as is known. */
     default long ageMillis() {
         return 0;
+    }
+
+    /** Whether its client has said when it sent the request. */
+    default boolean isDated() {
+        return false;
     }
 
     /** The deadline, in {@link Loop#millis}, of a step that starts now and may take this long at most. */

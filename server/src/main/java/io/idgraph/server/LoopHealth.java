@@ -32,6 +32,11 @@ record LoopHealth(NodeHealth own, List<NodeLoop> loops) implements NodeHealth {
     }
 
     @Override
+    public boolean knowsCluster() {
+        return own.knowsCluster();
+    }
+
+    @Override
     public boolean isCutOff() {
         return own.isCutOff();
     }

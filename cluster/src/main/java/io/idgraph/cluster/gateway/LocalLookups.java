@@ -127,7 +127,7 @@ final class LocalLookups {
             long recordExactAt = batch.filter().listsAny() ? findRecord(batch, place, view) : -1;
             if (recordExactAt >= 0) {
                 reach = Math.min(reach, recordExactAt);
-                asOf = Math.max(asOf, batch.version(place));
+                asOf = Math.max(asOf, batch.filter().readsSeenTimes() ? recordExactAt : batch.version(place));
                 continue;
             }
             LookupKey key = batch.keyOf(place, hasher);

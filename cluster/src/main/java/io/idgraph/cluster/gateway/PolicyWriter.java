@@ -182,7 +182,11 @@ record PolicyWriter(
                         deadline))
                 .thenAccept(_ -> {})
                 .exceptionallyCompose(thrown -> {
-                    if (ServiceException.of(thrown).failure() != Failure.OVERTAKEN) {
+                    var error = ServiceException.of(thrown);
+                    if (error.failure() == Failure.SUPERSEDED) {
+                        return ServiceException.failed(Failure.UNAVAILABLE, error.getMessage());
+                    }
+                    if (error.failure() != Failure.OVERTAKEN) {
                         return CompletableFuture.failedFuture(thrown);
                     }
                     return loop.millis() < deadline

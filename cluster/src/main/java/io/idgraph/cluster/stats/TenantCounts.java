@@ -17,13 +17,14 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +37,55 @@ public final class TenantCounts {
     /** For a caller whose time ran out, and for callers of a tenant that does not change. */
     private static final long KEPT_MILLIS = 30_000;
 
+    /** For so long a count serves any caller. Reads are promised to be under 10 seconds behind. */
+    private static final long FRESH_MILLIS = 4_000;
+
     /** So many records and members take about as long to count as a repeated link takes to run. */
     private static final int COUNTED_PER_LINK = 12;
 
     private final LeaderContext context;
     private final Shards shards;
     private final CountingTurns turns;
-    private final Map<Integer, SlowResult<TenantStats>> running = new HashMap<>();
+    private final Map<Integer, Count> running = new HashMap<>();
     private final Map<Integer, Kept> finished = new HashMap<>();
 
-    private record Kept(TenantStats stats, Loop.Timer expiry) {}
+    private record Kept(Count count, Loop.Timer expiry) {}
+
+    private final class Count {
+        final SlowResult<TenantStats> result = new SlowResult<>(context.loop());
+        final long position;
+        final long beganAt = context.loop().millis();
+
+        /** The least positions with which callers were told to ask again. */
+        final LongSet awaitedWith = new LongOpenHashSet();
+
+        long awaitedUntil = Long.MAX_VALUE;
+
+        Count(long position) {
+            this.position = position;
+        }
+
+        /** A count from before a loss may be of a history that has been given up. */
+        boolean willDo(long least, long present) {
+            long now = context.loop().millis();
+            return position >= least
+                    && CounterJump.eraOf(position) == CounterJump.eraOf(present)
+                    && (position == present
+                            || now - beganAt < FRESH_MILLIS
+                            || (awaitedWith.contains(least) && now < awaitedUntil));
+        }
+
+        CompletableFuture<Optional<TenantStats>> handOut(long least) {
+            return result.awaitBriefly().thenApply(stats -> {
+                if (stats.isEmpty()) {
+                    awaitedWith.add(least);
+                } else {
+                    awaitedUntil = Math.min(awaitedUntil, context.loop().millis() + FRESH_MILLIS);
+                }
+                return stats;
+            });
+        }
+    }
 
     public TenantCounts(LeaderContext context, Shards shards) {
         this.context = context;
@@ -65,15 +105,17 @@ public final class TenantCounts {
             HomeReplica home = tenant.ownership().require();
             long least = atLeast == IdentityService.LATEST ? home.rules().position() : atLeast;
             home.requireReached(least);
-            long era = CounterJump.eraOf(home.rules().position());
-            // A count from before a loss may be of a history that has been given up.
-            Predicate<TenantStats> willDo = stats -> stats.asOf() >= least && CounterJump.eraOf(stats.asOf()) == era;
+            long present = home.rules().position();
             Kept last = finished.get(address.tenant());
-            CompletableFuture<Optional<TenantStats>> found = last != null && willDo.test(last.stats)
-                    ? CompletableFuture.completedFuture(Optional.of(last.stats))
-                    : joinOrBegin(address, tenant, home).awaitBriefly().exceptionally(TenantCounts::noneIfOvertaken);
-            return found.thenApply(stats ->
-                    new ByteWriter().varint(least).optional(stats.filter(willDo).orElse(null), TenantStats::writeTo));
+            Count count =
+                    last != null && last.count.willDo(least, present) ? last.count : joinOrBegin(address, tenant, home);
+            // One that will not do must end before the next can begin.
+            CompletableFuture<Optional<TenantStats>> found = count.willDo(least, present)
+                    ? count.handOut(least)
+                    : count.result.awaitBriefly().thenApply(_ -> Optional.empty());
+            return found.exceptionally(TenantCounts::noneIfOvertaken)
+                    .thenApply(
+                            stats -> new ByteWriter().varint(least).optional(stats.orElse(null), TenantStats::writeTo));
         });
     }
 
@@ -86,25 +128,25 @@ public final class TenantCounts {
         return Optional.empty();
     }
 
-    private SlowResult<TenantStats> joinOrBegin(Address address, TenantReplica tenant, HomeReplica home) {
-        SlowResult<TenantStats> known = running.get(address.tenant());
+    private Count joinOrBegin(Address address, TenantReplica tenant, HomeReplica home) {
+        Count known = running.get(address.tenant());
         if (known != null) {
             return known;
         }
-        var count = new SlowResult<TenantStats>(context.loop());
+        var count = new Count(home.rules().position());
         running.put(address.tenant(), count);
         Futures.forward(
                 Futures.attempt(() -> countAll(address, tenant, home))
-                        .whenComplete((stats, _) -> end(address.tenant(), stats)),
-                count.future());
+                        .whenComplete((stats, _) -> end(address.tenant(), stats == null ? null : count)),
+                count.result.future());
         return count;
     }
 
-    private void end(int tenant, @Nullable TenantStats stats) {
+    private void end(int tenant, @Nullable Count count) {
         running.remove(tenant);
-        if (stats != null) {
+        if (count != null) {
             var expiry = context.loop().schedule(KEPT_MILLIS, () -> finished.remove(tenant));
-            Kept replaced = finished.put(tenant, new Kept(stats, expiry));
+            Kept replaced = finished.put(tenant, new Kept(count, expiry));
             if (replaced != null) {
                 replaced.expiry.cancel();
             }

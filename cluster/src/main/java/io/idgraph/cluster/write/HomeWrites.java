@@ -17,6 +17,7 @@ import io.idgraph.cluster.write.request.RequestId;
 import io.idgraph.cluster.write.request.RequestPart;
 import io.idgraph.cluster.write.request.WriteCall;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.Feature;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.sweep.TypeCount;
@@ -122,7 +123,12 @@ public final class HomeWrites {
         CompletableFuture<?> saved = isNew
                 ? shard.propose(command)
                 : home(shard, ref.id()).thenCompose(tenant -> commitUnlessSaved(shard, tenant, id, command, limit));
-        return saved.thenApply(_ -> new ByteWriter());
+        return saved.thenApply(_ -> new ByteWriter()).exceptionallyCompose(thrown -> {
+            var error = ServiceException.of(thrown);
+            return error.failure() == Failure.SUPERSEDED && !Feature.SUPERSEDED_POLICIES.isOnAt(shard.level())
+                    ? ServiceException.failed(Failure.UNAVAILABLE, error.getMessage())
+                    : CompletableFuture.failedFuture(thrown);
+        });
     }
 
     private CompletableFuture<Void> commitUnlessSaved(

@@ -71,6 +71,9 @@ public enum Feature {
     /** A write's call says when its client stops waiting. */
     AWAITED_WRITES(Levels.THIRD),
 
+    /** A home says so at once if it refuses a change of policy for a later one. */
+    SUPERSEDED_POLICIES(Levels.FOURTH),
+
     /** Tenants come under the seventh edition of the matching rules. */
     SEVENTH_EDITION(Levels.FOURTH);
 

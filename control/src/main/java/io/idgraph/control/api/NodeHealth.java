@@ -25,6 +25,11 @@ public interface NodeHealth {
         return false;
     }
 
+    /** Whether it has had a catalog at its cluster's level. Without one, the cluster looks empty and old. */
+    default boolean knowsCluster() {
+        return true;
+    }
+
     /** Whether it has heard from no other node for most of a second, so that waiting for one would be in vain. */
     boolean isCutOff();
 

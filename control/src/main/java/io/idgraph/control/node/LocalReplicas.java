@@ -114,6 +114,10 @@ public final class LocalReplicas {
         return copy.catalog().version() > 0 && copy.catalog().level() == Levels.FIRST;
     }
 
+    boolean hasCatalogAt(int level) {
+        return copy.catalog().version() > 0 && copy.catalog().level() >= level;
+    }
+
     boolean isLoading() {
         return replicas.isLoading();
     }

@@ -6,6 +6,7 @@ import io.idgraph.platform.Problem;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class Readiness implements NodeHealth {
     private volatile @Nullable String obstacle = "this node is starting";
     private volatile boolean leaving;
     private volatile boolean isStarved;
+    private volatile boolean knowsCluster;
     private BooleanSupplier listens = () -> true;
     private Supplier<@Nullable String> hold = () -> null;
     private Supplier<List<Problem>> diskProblems = List::of;
@@ -55,9 +57,10 @@ public final class Readiness implements NodeHealth {
         this.clock = clock;
     }
 
-    public void start(LocalReplicas replicas) {
+    public void start(LocalReplicas replicas, IntSupplier level) {
         diskProblems = replicas::problems;
         loop.every(TICK_MILLIS, () -> {
+            knowsCluster = knowsCluster || replicas.hasCatalogAt(level.getAsInt());
             obstacle = findObstacle(replicas);
             isStarved = replicas.isRelieved();
         });
@@ -85,6 +88,11 @@ public final class Readiness implements NodeHealth {
         return leaving
                 ? "this node is stopping"
                 : isCutOff() ? CUT_OFF : lease.hasLapsed() ? KeyLease.LAPSED : obstacle;
+    }
+
+    @Override
+    public boolean knowsCluster() {
+        return knowsCluster;
     }
 
     @Override

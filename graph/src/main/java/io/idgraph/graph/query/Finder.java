@@ -26,6 +26,7 @@ public final class Finder<D> {
     private final byte[] arguments;
     private final Function<ByteReader, D> readDetail;
     private final Map<Long, List<Seeker<D>>> seekersByHandle = new LinkedHashMap<>();
+    private boolean isExactOnlyWhereRead;
 
     public Finder(Rounds rounds, Detail detail, Function<ByteReader, D> readDetail) {
         this(rounds, detail, NO_ARGUMENTS, readDetail);
@@ -60,6 +61,12 @@ public final class Finder<D> {
         Finder<D> finder = finders.get();
         identifiers.forEach(identifier ->
                 findings.computeIfAbsent(identifier, _ -> finder.find(Target.of(rounds.keys, identifier))));
+    }
+
+    /** For a detail that can change while its profile's version does not. */
+    Finder<D> exactOnlyWhereRead() {
+        isExactOnlyWhereRead = true;
+        return this;
     }
 
     /** The finding is filled in as replies come. Several targets in one profile share one detail. */
@@ -110,7 +117,7 @@ public final class Finder<D> {
         D found = readDetail.apply(in);
         for (Seeker<D> seeker : seekers) {
             if (isMember.bool()) {
-                seeker.finding.found(found, version, exactAt);
+                seeker.finding.found(found, isExactOnlyWhereRead ? exactAt : version, exactAt);
             } else {
                 seeker.finding.notInCandidate(exactAt);
             }

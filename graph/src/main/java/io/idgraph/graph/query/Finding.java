@@ -47,10 +47,10 @@ public final class Finding<D> {
         to = exactAt;
     }
 
-    void found(D foundDetail, long version, long exactAt) {
+    void found(D foundDetail, long since, long exactAt) {
         // Two candidates can both hold the identifier if it moved between them. Either is a proof.
         detail = foundDetail;
-        from = version;
+        from = since;
         to = exactAt;
     }
 

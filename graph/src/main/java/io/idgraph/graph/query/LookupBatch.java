@@ -23,7 +23,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,6 @@ public final class LookupBatch {
     private final ByteWriter identifiers = new ByteWriter(0);
     private final SharedRead read = new SharedRead();
     private final LongArrayList handles = new LongArrayList(1);
-    private final SharedRead again = new SharedRead();
     private final MemberSelection selection = new MemberSelection();
     private final ByteWriter members = new ByteWriter(0);
     private MemberFilter filter = MemberFilter.NONE;
@@ -140,18 +138,12 @@ public final class LookupBatch {
         }
         int size = ProfileRecord.skipToIdOfPacked(record);
         set(place, ids.scrambled(record.varint()), record.varint(), size);
-        return filter.listsAny() ? takeMembers(place, record.array(), handle, slice, stamp) : Result.FOUND;
+        return filter.listsAny() ? takeMembers(place, record.array(), slice, stamp) : Result.FOUND;
     }
 
-    private Result takeMembers(int place, byte[] record, long handle, Slice slice, long stamp) {
-        if (filter.readsSeenTimes()) {
-            // They rise in place under a stamp, so only a second copy shows that the first is not torn.
-            again.begin(stamp);
-            int head = PackedProfile.headLength(record, 0);
-            if (slice.readProfileShared(handle, again) != Result.FOUND
-                    || !Arrays.equals(record, 0, head, again.record().array(), 0, head)) {
-                return Result.CHANGED;
-            }
+    private Result takeMembers(int place, byte[] record, Slice slice, long stamp) {
+        if (filter.readsSeenTimes() && !slice.hasMarksOf(stamp)) {
+            return Result.CHANGED;
         }
         int start = members.size();
         selection.write(record, filter, members);

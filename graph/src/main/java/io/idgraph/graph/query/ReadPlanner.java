@@ -163,11 +163,12 @@ public final class ReadPlanner {
     /** A view is empty if it was left out because the reply had grown too large. */
     private static Finder<Optional<ProfileView>> viewFinder(Rounds rounds, MemberFilter members) {
         boolean isSome = members.listsSome();
-        return new Finder<>(
+        Finder<Optional<ProfileView>> finder = new Finder<>(
                 rounds,
                 isSome ? Detail.VIEW_WITH_SOME_MEMBERS : members.listsAny() ? Detail.VIEW_WITH_MEMBERS : Detail.VIEW,
                 isSome ? members.writeTo(new ByteWriter()).toBytes() : new byte[0],
                 in -> in.bool() ? Optional.of(ProfileView.read(in)) : Optional.empty());
+        return members.readsSeenTimes() ? finder.exactOnlyWhereRead() : finder;
     }
 
     static @Nullable ProfileView viewOf(Finding<Optional<ProfileView>> finding) {

@@ -253,7 +253,12 @@ public class Slice implements AutoCloseable {
         return store.profilesLock.stamp();
     }
 
-    /** The same for the lookup table. */
+    /** For any thread. Whether the marks and seen times that it has read are those of the stamp. */
+    public boolean hasMarksOf(long stamp) {
+        return store.profilesLock.holdsForMarks(stamp);
+    }
+
+    /** The same as {@link #stampProfiles} for the lookup table. */
     public long stampLookupTable() {
         return store.stampLookupTable();
     }

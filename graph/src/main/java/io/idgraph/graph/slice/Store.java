@@ -306,6 +306,7 @@ final class Store {
     }
 
     void beforeMarksChange(long profileKey) {
+        profilesLock.beforeMarksChange();
         for (int i = watchers.length - 1; i >= 0; i--) {
             watchers[i].beforeMarksChange(profileKey);
         }

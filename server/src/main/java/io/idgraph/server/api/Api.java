@@ -22,10 +22,12 @@ import io.idgraph.server.intake.MalformedJsonException;
 import io.idgraph.server.intake.RequestTooLargeException;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class Api implements Application {
     private final Router router;
     private final QueryCheck queryCheck;
     private final Authenticator authenticator;
+    private final Set<String> eventPaths;
     private final MeantTenant meant;
     private final AuditTrail audit;
     private final WriteAdmission writes;
@@ -103,6 +106,10 @@ public final class Api implements Application {
                 .flatMap(List::stream)
                 .toList();
         router = new Router(routes);
+        eventPaths = routes.stream()
+                .filter(route -> route.kind() == Route.Kind.EVENTS)
+                .map(Route::path)
+                .collect(Collectors.toSet());
         metrics.classify(routes);
         queryCheck = new QueryCheck(routes);
         rehearse();
@@ -191,6 +198,13 @@ public final class Api implements Application {
         request.answered(status);
         if (status == 429) {
             stopWritesBehind(request);
+        } else if (status > 400 && status < 500 && eventPaths.contains(request.label())) {
+            // Its client may send the events again. Behind a body that is unread, no later request can be seen yet.
+            if (status == 408 || status == 410 || status == 413) {
+                stopWritesBehind(request);
+            } else {
+                request.ifPipelining(() -> stopWritesBehind(request));
+            }
         }
     }
 
@@ -254,7 +268,19 @@ public final class Api implements Application {
         if (health.isCutOff() && (route.kind().isQuick() || route.path().startsWith(Route.TENANT))) {
             throw HttpError.unavailable(NodeHealth.CUT_OFF);
         }
+        if (!health.knowsCluster() && !servesWithoutCatalog(route)) {
+            throw HttpError.unavailable("this node has not joined its cluster yet; try another");
+        }
         route.gate().check(call);
+    }
+
+    /** An operator needs these to find out why, and to recover the cluster. The others would take it for empty. */
+    private static boolean servesWithoutCatalog(Route route) {
+        String path = route.path();
+        return !path.startsWith("/v1/")
+                || path.startsWith("/v1/cluster")
+                || path.equals("/v1/key")
+                || path.equals("/v1/openapi.json");
     }
 
     private Admission admit(Route route, Call call) {

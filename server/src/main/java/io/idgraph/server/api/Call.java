@@ -8,6 +8,7 @@ import io.idgraph.server.http.Application;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Rank;
 import io.idgraph.server.http.Request;
+import io.idgraph.server.http.Standstills;
 import io.idgraph.server.http.Standstills.Standstill;
 import io.idgraph.server.intake.MemberFields;
 import io.netty.handler.codec.http.HttpMethod;
@@ -33,9 +34,6 @@ record Call(
         @Nullable String knownTenant) {
     /** Clients are promised an answer within 8 seconds. */
     static final long TIMEOUT_MILLIS_MAX = 7_000;
-
-    /** How long a node that has stood still takes to read what came meanwhile. */
-    private static final long BACKLOG_MILLIS = 500;
 
     /** Whose share of the node the call uses. */
     String account() {
@@ -107,13 +105,17 @@ record Call(
     void countFromSending(NodeHealth health, Access access) {
         boolean isDated = text("sent_at") != null;
         if (isDated) {
-            request.ageTo(Math.clamp(health.nowMillis() - number("sent_at", 0, 0), 0, 2 * TIMEOUT_MILLIS_MAX));
+            request.sentAgo(Math.clamp(health.nowMillis() - number("sent_at", 0, 0), 0, 2 * TIMEOUT_MILLIS_MAX));
         }
         boolean hasEvents = access == Access.WRITE || access == Access.SEGMENT;
         Standstill still = request.lastStandstill();
-        if (still == null
-                || request.method().equals(HttpMethod.GET)
-                || request.ageMillis() + (isDated && !hasEvents ? 0 : BACKLOG_MILLIS) < still.sinceEnd()) {
+        if (still == null || request.method().equals(HttpMethod.GET)) {
+            return;
+        }
+        long mayHaveWaited = isDated && !hasEvents
+                ? request.ageMillis()
+                : Math.max(request.ageMillis(), request.millisInLine()) + Standstills.BACKLOG_MILLIS;
+        if (mayHaveWaited < still.sinceEnd()) {
             return;
         }
         // Nothing in such a call tells whether another has overtaken it. A client that still waits sends it again.

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.TenantStats;
 import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.Explanation;
 import io.idgraph.graph.answer.HeldPage;
@@ -127,10 +128,13 @@ record ProfileCalls(Tenants tenants) {
                 }));
     }
 
-    /** The connection's floor does not count, or its other reads could keep a long count from ever being new enough. */
     private CompletableFuture<Response> stats(Call call) {
         long atLeast = call.atLeast();
-        return tenants.onLoop(call, (service, tenant) -> service.stats(tenant, atLeast))
+        MonotonicReads floors = tenants.floors().of(call);
+        return tenants.onLoop(
+                        call,
+                        (service, tenant) ->
+                                floors.read(tenant, atLeast, least -> service.stats(tenant, least), TenantStats::asOf))
                 .thenApply(found -> Response.json(json -> {
                     json.writeNumberField("as_of", found.asOf());
                     counts(json, "identifiers_by_type", found.counts().identifiersByType(), type -> type);

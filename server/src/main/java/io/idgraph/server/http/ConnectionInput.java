@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,15 +15,24 @@ import org.slf4j.LoggerFactory;
 final class ConnectionInput {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionInput.class);
 
+    private static final long BACKLOG_NANOS = Standstills.BACKLOG_MILLIS * 1_000_000;
+
     private final Channel channel;
+    private final LongSupplier clock;
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private boolean paused;
     private volatile boolean halfClosed;
     private boolean ended;
     private boolean isCutShort;
 
-    ConnectionInput(Channel channel) {
+    private long sinceNanos;
+    private long resumedNanos;
+
+    ConnectionInput(Channel channel, LongSupplier clock) {
         this.channel = channel;
+        this.clock = clock;
+        sinceNanos = clock.getAsLong();
+        resumedNanos = sinceNanos - BACKLOG_NANOS;
     }
 
     /** A broken socket or bad TLS is the client's doing, and anything else is ours. */
@@ -39,6 +49,11 @@ final class ConnectionInput {
         return bytes;
     }
 
+    /** Since when it has not run empty. */
+    long sinceNanos() {
+        return sinceNanos;
+    }
+
     void add(ByteBuf more) {
         if (isCutShort) {
             more.release();
@@ -47,6 +62,11 @@ final class ConnectionInput {
         } else {
             bytes.release();
             bytes = more;
+            long now = clock.getAsLong();
+            // What comes just after a pause in reading may have lain in the socket throughout.
+            if (now - resumedNanos >= BACKLOG_NANOS) {
+                sinceNanos = now;
+            }
         }
     }
 
@@ -72,6 +92,7 @@ final class ConnectionInput {
         boolean waits = mustWait && bytes.isReadable();
         if (paused != (waits && !halfClosed)) {
             paused = !paused;
+            resumedNanos = clock.getAsLong();
             channel.config().setAutoRead(!paused);
         }
         return waits ? bytes.capacity() : 0;

@@ -74,7 +74,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         loop = new ConnectionLoop(threads);
         worker = threads.workerOf(channel.eventLoop());
         writer = new ResponseWriter(channel, application, this);
-        input = new ConnectionInput(channel);
+        input = new ConnectionInput(channel, loop.clock());
         straight = new StraightPath(this, channel, application, seat, deadline);
     }
 
@@ -144,6 +144,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     /** Any thread. A half-close looks the same. */
     boolean hasClientLeft() {
         return input.isHalfClosed() || !channel.isActive();
+    }
+
+    long inputSinceNanos() {
+        return input.sinceNanos();
     }
 
     boolean isEnding() {

@@ -23,6 +23,7 @@ public final class Request {
     private final RequestHead head;
     private final HttpConnection connection;
     private final Channel channel;
+    private final long inputSinceNanos;
     private long waitingSinceNanos;
     private int loop;
     private long unseenMillis;
@@ -33,12 +34,14 @@ public final class Request {
     private @Nullable List<Runnable> tasksIfPipelining;
     private boolean isStallAnOverload;
     private boolean endsWithClient;
+    private boolean isDated;
     private String label = "unknown";
 
     Request(RequestHead head, HttpConnection connection, Channel channel, long startNanos) {
         this.head = head;
         this.connection = connection;
         this.channel = channel;
+        inputSinceNanos = connection.inputSinceNanos();
         waitingSinceNanos = startNanos;
         loop = connection.loop().index();
     }
@@ -150,7 +153,7 @@ public final class Request {
 
     /** Ends when {@link #within} would. */
     public TimeLimit limit(long millis) {
-        return new RequestLimit(connection, waitingSinceNanos, millis, endsWithClient);
+        return new RequestLimit(connection, waitingSinceNanos, millis, endsWithClient, isDated);
     }
 
     /**
@@ -173,6 +176,17 @@ public final class Request {
         long more = Math.max(0, millis - ageMillis());
         unseenMillis += more;
         waitingSinceNanos -= TimeUnit.MILLISECONDS.toNanos(more);
+    }
+
+    /** The same by its client's own word. */
+    public void sentAgo(long millis) {
+        isDated = true;
+        ageTo(millis);
+    }
+
+    /** How long it may have waited behind its connection's earlier requests, and since. */
+    public long millisInLine() {
+        return (connection.loop().nanoTime() - inputSinceNanos) / 1_000_000;
     }
 
     /** What {@link #ageTo} has added to its age. */

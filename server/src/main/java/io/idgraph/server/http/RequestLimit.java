@@ -2,7 +2,7 @@ package io.idgraph.server.http;
 
 import io.idgraph.rpc.TimeLimit;
 
-record RequestLimit(HttpConnection connection, long sinceNanos, long millis, boolean endsWithClient)
+record RequestLimit(HttpConnection connection, long sinceNanos, long millis, boolean endsWithClient, boolean isDated)
         implements TimeLimit {
     @Override
     public long millisLeft() {

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Notices when the whole process has stood still. Requests lie in its sockets meanwhile, and their clients give up. */
 public final class Standstills {
+    /** How long a node that has stood still takes to read what came meanwhile. */
+    public static final long BACKLOG_MILLIS = 500;
+
     static final long PULSE_MILLIS = 50;
     private static final long STILL_MILLIS_MIN = 800;
 
@@ -27,7 +30,7 @@ public final class Standstills {
         long now = millis.getAsLong();
         // In this order, so that no thread sees the new pulse without the standstill.
         if (now - lastPulse >= STILL_MILLIS_MIN) {
-            last = new Span(lastPulse, now);
+            last = spanBetween(lastPulse, now);
         }
         lastPulse = now;
     }
@@ -37,7 +40,13 @@ public final class Standstills {
     Standstill last() {
         long pulse = lastPulse;
         long now = millis.getAsLong();
-        Span span = now - pulse >= STILL_MILLIS_MIN ? new Span(pulse, now) : last;
+        Span span = now - pulse >= STILL_MILLIS_MIN ? spanBetween(pulse, now) : last;
         return span == null ? null : new Standstill(now - span.start, now - span.end);
+    }
+
+    /** One that begins before the backlog of the last has been read continues it. */
+    private Span spanBetween(long start, long end) {
+        Span before = last;
+        return new Span(before != null && start - before.end < BACKLOG_MILLIS ? before.start : start, end);
     }
 }

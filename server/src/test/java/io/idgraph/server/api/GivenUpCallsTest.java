@@ -82,6 +82,24 @@ class GivenUpCallsTest {
     }
 
     @Test
+    void evenBehindARequestThatTakesLongerThanTheBacklog() throws IOException {
+        try (var node = new StandInNode();
+                RawClient client = node.connect()) {
+            node.returns.put("setQuota", completedFuture(new QuotaSet(Quota.NONE, List.of())));
+            node.returns.put("resolve", new CompletableFuture<>());
+            String change = StandInNode.request("PUT", "/v1/tenants/t/quota", "key", "{\"identifiers\":1}");
+            String slow = StandInNode.request(
+                    "POST", "/v1/tenants/t/resolve?timeout=700", "key", "{\"identifiers\":[\"login:a\"]}");
+            client.send(change).read();
+            node.suspendedNanos.set(SECONDS.toNanos(8));
+
+            client.send(slow + change).read();
+
+            assertThat(client.read().status()).isEqualTo(503);
+        }
+    }
+
+    @Test
     @ExtendWith(TestCluster.Shared.class)
     @ExpectedToFail(value = "it looks like one that was sent later", withExceptions = AssertionError.class)
     void norIsOneThatWasHeldUpWithoutADate(TestCluster cluster) throws IOException {

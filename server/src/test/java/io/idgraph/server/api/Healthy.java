@@ -11,6 +11,7 @@ final class Healthy implements NodeHealth {
     volatile boolean isClockUnconfirmed;
     volatile boolean isRecovering;
     volatile boolean isStarved;
+    volatile boolean knowsCluster = true;
 
     @Override
     public String whyNotReady() {
@@ -25,6 +26,11 @@ final class Healthy implements NodeHealth {
     @Override
     public boolean isStarved() {
         return isStarved;
+    }
+
+    @Override
+    public boolean knowsCluster() {
+        return knowsCluster;
     }
 
     @Override

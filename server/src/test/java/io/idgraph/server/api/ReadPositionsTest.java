@@ -69,6 +69,11 @@ class ReadPositionsTest {
             return ServiceException.failed(Failure.UNAVAILABLE, "asked");
         });
 
+        node.answer("stats", arguments -> {
+            asked.add((Long) arguments[1]);
+            return ServiceException.failed(Failure.UNAVAILABLE, "asked");
+        });
+
         try (RawClient connection = node.connect();
                 RawClient other = node.connect()) {
             for (String lookup : LOOKUPS) {
@@ -77,10 +82,13 @@ class ReadPositionsTest {
             connection
                     .send(request("GET", "/v1/tenants/t/profiles/p?at_least=1", "key", ""))
                     .read();
+            connection
+                    .send(request("GET", "/v1/tenants/t/stats?at_least=1", "key", ""))
+                    .read();
             other.send(LOOKUPS.getFirst()).read();
         }
 
-        assertThat(asked).containsExactly(1L, 10L, 20L, 30L, 1L);
+        assertThat(asked).containsExactly(1L, 10L, 20L, 30L, 30L, 1L);
     }
 
     @Test

@@ -219,7 +219,9 @@ class RetriedCallsTest {
     void aProxysOwnCopyOfADeletionSparesTheSuccessor() {
         script.add(node -> {
             // Far longer than the nodes' clocks differ.
-            new CompletableFuture<>().completeOnTimeout("", 500, TimeUnit.MILLISECONDS).join();
+            new CompletableFuture<>()
+                    .completeOnTimeout("", 500, TimeUnit.MILLISECONDS)
+                    .join();
             node.get().ok();
             admin.send("PUT", path, "{}").ok();
             return node.get();

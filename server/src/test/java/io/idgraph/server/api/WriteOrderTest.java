@@ -11,6 +11,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.TestCluster;
 import io.idgraph.server.http.RawClient;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -101,6 +102,18 @@ class WriteOrderTest {
         assertThat(connection.read().head()).contains(" 503 ", "connection: close");
         assertThat(writes).isEmpty();
         assertThat(InternalErrors.count()).isEqualTo(internalErrors);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"?last_deletion=1, 1, 410", "'', 10001, 413"})
+    void norWhatIsBehindOneThatWasRefusedWhole(String query, int events, int status) throws Exception {
+        node.answer("write", this::saveAtOnce);
+        node.returns.putAll(Map.of("cachedLastDeletion", 2L, "cachedLastDeletionOf", 2L));
+
+        connection.send(request("POST", "/v1/events" + query, "collector", (LINK + "\n").repeat(events)) + EVENTS);
+
+        assertThat(connection.read().status()).isEqualTo(status);
+        assertThat(connection.read().status()).isEqualTo(503);
     }
 
     @ParameterizedTest

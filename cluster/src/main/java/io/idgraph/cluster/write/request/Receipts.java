@@ -76,7 +76,7 @@ public final class Receipts {
     /** Throws if the change is late, and the last one was sent after it. */
     public void datePolicy(long sentAt, boolean isLate) {
         if (isLate && hasPolicySentAfter(sentAt)) {
-            throw new ServiceException(Failure.UNAVAILABLE, "a change of policy that was sent later has come first");
+            throw new ServiceException(Failure.SUPERSEDED, "a change of policy that was sent later has come first");
         }
         policySentAt = sentAt;
     }
