@@ -235,6 +235,17 @@ def test_a_tenant_that_waits_leaves_room_in_the_buffer(stubs: Stubs) -> None:
             full.join()
 
 
+def test_a_session_has_seen_the_version_of_a_stamp_that_is_newer_than_its_link(stubs: Stubs) -> None:
+    result = {"status": "applied", "position": 1, "profile_id": "p", "version": 7, "profile_of": "login:a"}
+    client = patient(stubs(lambda _: Reply({"results": [result]})))
+
+    client.tenant("sent").send([link(1)], profiles=True)
+    with client.sender(on_refused=print, profiles=True) as sender:
+        sender.add("streamed", link(1))
+
+    assert (client.tenant("sent").position, client.tenant("streamed").position) == (7, 7)
+
+
 def test_a_failed_lookup_is_repeated_and_the_first_status_is_kept(stubs: Stubs) -> None:
     seen_before: set[int] = set()
     done: list[Result] = []

@@ -178,6 +178,9 @@ class Writer:
         if part.results:
             backlog.progressed(len(part.results), len(part.results) == part.backlog_size)
             self._positions.observe(backlog.tenant, max([result.position for result in part.results]))
+            if way.profiles:
+                # A stamp can be from after its link, if it came with a later delivery or lookup.
+                self._positions.observe(backlog.tenant, max([result.version or 0 for result in part.results]))
         if unsaved and unsaved.status == "retry":
             code = unsaved.reason or "unavailable"
             status = 429 if code in ("overloaded", "over_quota") else 503

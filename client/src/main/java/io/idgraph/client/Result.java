@@ -92,6 +92,11 @@ public record Result(
                 other.profileOf);
     }
 
+    /** The newest position that it shows. A stamp can be from after its link, if it came with a later delivery or lookup. */
+    long asOf() {
+        return Math.max(position, version);
+    }
+
     public boolean isSaved() {
         return status != Status.REFUSED && !mustBeResent();
     }

@@ -170,8 +170,9 @@ public final class Tenant {
     }
 
     /**
-     * The same, with the profile of each saved link's strongest identifier, at or after its position. {@link
-     * Result#profileOf} names that identifier. The ID is null if it is unknown by then, or its lookup failed. It needs an {@code enrich} or admin key.
+     * The same, with the profile of each saved link's strongest identifier, just after its position. {@link
+     * Result#profileOf} names that identifier. The ID is null if that is erased or has passed to another person since the link's
+     * time, or if the quota of lookups is used up. It needs an {@code enrich} or admin key.
      */
     public List<Result> sendWithProfiles(List<Event> events) {
         return send(EventFormat.NATIVE.request(true), events);
@@ -188,7 +189,7 @@ public final class Tenant {
     private List<Result> send(Request request, List<Event> events) {
         List<Result> results =
                 sender(request).send(events.stream().map(Json::write).toList());
-        results.forEach(result -> observe(result.position()));
+        results.forEach(result -> observe(result.asOf()));
         return results;
     }
 
@@ -491,6 +492,8 @@ public final class Tenant {
         for (JsonNode field : answer) {
             for (JsonNode entry : field) {
                 highest = Math.max(highest, entry.path("position").asLong());
+                highest = Math.max(
+                        highest, entry.has("profile_of") ? entry.path("version").asLong() : 0);
             }
         }
         return highest;

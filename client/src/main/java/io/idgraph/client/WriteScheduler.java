@@ -236,8 +236,7 @@ final class WriteScheduler {
         int done = (int)
                 results.stream().takeWhile(result -> !result.mustBeResent()).count();
         target.saved(
-                backlog.tenant,
-                results.stream().mapToLong(Result::position).max().orElse(0));
+                backlog.tenant, results.stream().mapToLong(Result::asOf).max().orElse(0));
         for (int i = 0; i < done; i++) {
             part.events().get(i).result().complete(results.get(i));
         }

@@ -65,6 +65,25 @@ class WriterProfilesTest {
         assertThatThrownBy(result::join).hasMessageContaining("before 0.6.0");
     }
 
+    @Test
+    void aSessionHasSeenTheVersionOfAStampThatIsNewerThanItsLink() {
+        node.behaviour = call -> Reply.ok(
+                "{'results':[{'status':'applied','position':1,'profile_id':'p','version':7,'profile_of':'login:a'}]}");
+        IdgraphClient client = node.client().build();
+        Event link = Event.link(1, "login:a");
+
+        client.tenant("sent").sendWithProfiles(List.of(link));
+        try (var own = client.tenant("own").writerWithProfiles();
+                var shared = client.writerWithProfiles()) {
+            own.add(link).join();
+            shared.add("shared", link).join();
+        }
+
+        assertThat(List.of("sent", "own", "shared"))
+                .map(name -> client.tenant(name).position())
+                .containsOnly(7L);
+    }
+
     /** Every seventh lookup fails at first, and the third event's person is erased. */
     private synchronized String answer(String event) {
         int ts = Integer.parseInt(event.replaceAll(".*\"ts\":(\\d+).*", "$1"));

@@ -12,6 +12,7 @@ public record Decision(
         Slice slice,
         Workspace workspace,
         ProfileStore profiles,
+        HolderNotes holders,
         Outcomes.Builder outcomes,
         Changes.Writer changes,
         Effects.Writer effects,
@@ -28,6 +29,8 @@ public record Decision(
             Effects.Writer effects) {
         ProfileStore profiles = new ProfileStore(home, slice, work, buffers);
         Workspace workspace = new Workspace(home, slice, profiles, buffers);
-        return new Decision(home, slice, workspace, profiles, outcomes, changes, effects, work, new Steps(work));
+        var holders = new HolderNotes(home, workspace, profiles, work);
+        return new Decision(
+                home, slice, workspace, profiles, holders, outcomes, changes, effects, work, new Steps(work));
     }
 }

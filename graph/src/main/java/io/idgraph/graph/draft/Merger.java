@@ -15,6 +15,7 @@ public final class Merger {
     private final Home home;
     private final Workspace workspace;
     private final ProfileStore profiles;
+    private final HolderNotes holders;
     private final IgnoredTimes ignoredTimes;
     private final Changes.Writer changes;
     private final Work work;
@@ -24,6 +25,7 @@ public final class Merger {
         home = decision.home();
         workspace = decision.workspace();
         profiles = decision.profiles();
+        holders = decision.holders();
         changes = decision.changes();
         work = decision.work();
         steps = decision.steps();
@@ -57,6 +59,7 @@ public final class Merger {
         ProfileDraft host = aIsHost ? a : b;
         ProfileDraft guest = aIsHost ? b : a;
 
+        holders.beforeMerge(a, b);
         mergeIds(aKeepsId ? a : b, aKeepsId ? b : a);
         if (aKeepsId != aIsHost) {
             IdLineage surviving = guest.lineage;

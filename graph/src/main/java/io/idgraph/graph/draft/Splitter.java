@@ -30,6 +30,7 @@ public final class Splitter {
     private final Home home;
     private final Workspace workspace;
     private final ProfileStore profiles;
+    private final HolderNotes holders;
     private final Changes.Writer changes;
     private final Work work;
     private final ProfileDraft leaving;
@@ -41,6 +42,9 @@ public final class Splitter {
     private final Map<ProfileDraft, Changes.Removed> removed = new LinkedHashMap<>();
 
     private PieceWatcher watcher = (_, _) -> {};
+    /** Of the member whom the ID of the profile that is being split follows, or followed last. */
+    private long holderRank;
+
     private boolean endsTogether;
     private boolean onlyAliasesLeave;
 
@@ -60,6 +64,7 @@ public final class Splitter {
         home = decision.home();
         workspace = decision.workspace();
         profiles = decision.profiles();
+        holders = decision.holders();
         changes = decision.changes();
         work = decision.work();
         leaving = new ProfileDraft(home);
@@ -136,6 +141,7 @@ public final class Splitter {
         profile.replaceLostOwner();
         long heir = profile.size() == 0 ? NO_HEIR : home.edition().ownerRank(profile);
         boolean keepsId = heir != NO_HEIR && Seniors.areOfOneClass(heir, draft.lineage.ownerRank);
+        holderRank = keepsId ? heir : draft.lineage.ownerRank;
         changes.beginRemoval(home.position(), draft.lineage.id, keepsId, gone);
         if (!keepsId) {
             profiles.endId(draft);
@@ -198,7 +204,8 @@ public final class Splitter {
                                 .count()
                         >= pieces.leavingCount();
         changes.beginSplit(home.counters().position, draft.lineage.id);
-        savePieces(draft, pieces, home.edition().ownerRank(draft.profile));
+        holderRank = home.edition().ownerRank(draft.profile);
+        savePieces(draft, pieces, holderRank);
     }
 
     /**
@@ -334,6 +341,9 @@ public final class Splitter {
         }
         Profile profile = piece.profile;
         profile.setVersion(home.counters().position);
+        if (!keepsId) {
+            holders.afterParting(profile, holderRank);
+        }
         watcher.pieceMade(profile, source);
         profiles.save(piece);
         work.addRecordWritten();

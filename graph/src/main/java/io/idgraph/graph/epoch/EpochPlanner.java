@@ -215,7 +215,7 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     private void fetch(int number, EventCursor event) {
         int first = firstIdentifiers.getInt(number);
         int end = first + event.identifierCount();
-        if (Repeats.mayBeOne(event) && allLeadToOneSlicedProfile(first, end)) {
+        if (Repeats.mayBeSettled(event) && allLeadToOneSlicedProfile(first, end)) {
             long handle = handles.getLong(firstHandles[first]);
             fetchOf(handle).askRepeat(number, handle, event);
             settled.set(number); // Until the slice says otherwise.

@@ -116,6 +116,6 @@ public final class KnownRepeats {
     }
 
     private static boolean isPlain(EventCursor event) {
-        return Repeats.mayBeOne(event) && !event.is(Flags.CONFIRMED) && PackedProfile.holdsMark(event.ts());
+        return Repeats.mayBeSettled(event) && !event.is(Flags.CONFIRMED) && PackedProfile.holdsMark(event.ts());
     }
 }

@@ -25,6 +25,9 @@ public final class Flags {
     /** An erasure keeps its identifiers, and the erased logins and emails, out of later links too. */
     public static final int SUPPRESS = 32;
 
+    /** A link asks for its stamp, which only the seventh edition gives. Only erasures use the bit too. */
+    public static final int ASKS_FOR_STAMP = SUPPRESS;
+
     /** An erasure of whole profiles does nothing if one of them may be several people. */
     public static final int IF_ONE_PERSON = 128;
 

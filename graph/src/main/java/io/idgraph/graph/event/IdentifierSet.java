@@ -12,11 +12,11 @@ public final class IdentifierSet {
     private int size;
     private boolean overflowed;
 
-    /** Adds a copy of the packed identifier at {@code offset}. An address takes the place of its hash. */
-    public void add(byte[] bytes, int offset) {
+    /** Adds a copy of the packed identifier at {@code offset}. An address takes the place of its hash. Returns whether it is one more. */
+    public boolean add(byte[] bytes, int offset) {
         int other = placeOfOtherSpelling(bytes, offset);
         if (other >= 0 && HashedEmails.isHash(bytes, offset)) {
-            return;
+            return false;
         }
         if (other >= 0) {
             System.arraycopy(offsets, other + 1, offsets, other, --size - other);
@@ -26,7 +26,7 @@ public final class IdentifierSet {
         while (place > 0) {
             int order = PackedIdentifier.compare(packed.array(), offsets[place - 1], bytes, offset);
             if (order == 0) {
-                return;
+                return false;
             }
             if (order < 0) {
                 break;
@@ -35,7 +35,7 @@ public final class IdentifierSet {
         }
         if (size == offsets.length) {
             overflowed = true;
-            return;
+            return false;
         }
         for (int i = size++; i > place; i--) {
             offsets[i] = offsets[i - 1];
@@ -44,15 +44,21 @@ public final class IdentifierSet {
         offsets[place] = packed.size();
         lengths[place] = PackedIdentifier.length(bytes, offset);
         packed.raw(bytes, offset, lengths[place]);
+        return other < 0;
     }
 
     public boolean contains(byte[] bytes, int offset) {
+        return placeOf(bytes, offset) >= 0;
+    }
+
+    /** In either spelling, or -1. */
+    public int placeOf(byte[] bytes, int offset) {
         for (int i = 0; i < size; i++) {
             if (PackedIdentifier.compare(packed.array(), offsets[i], bytes, offset) == 0) {
-                return true;
+                return i;
             }
         }
-        return placeOfOtherSpelling(bytes, offset) >= 0;
+        return placeOfOtherSpelling(bytes, offset);
     }
 
     public int size() {

@@ -12,32 +12,24 @@ public final class FormerIds {
     /** A member that is cut off and joined again and again must not swell its profile. Further IDs keep their records. */
     private static final int PER_MEMBER_MAX = 32;
 
-    private static final long[] NONE = {};
-    private static final long[][] EMPTY = {};
-    private static final int ARRAY_BYTES = 16;
-
-    /** An array is never changed, so copies of a profile share it. */
-    private long[][] byMember = EMPTY;
-
-    private int slots;
-    private long arrayBytes;
+    final LongsByMember lists = new LongsByMember();
 
     FormerIds() {}
 
     public long[] of(int member) {
-        return member < slots ? byMember[member] : NONE;
+        return lists.of(member);
     }
 
     /** Twins share one table, so this takes the profile whose members are meant. */
     public LongList ofAll(Profile profile) {
-        return ofRange(profile, 0, slots);
+        return ofRange(profile, 0, lists.slots());
     }
 
     LongList ofRange(Profile profile, int firstMember, int endMember) {
         var ids = new LongArrayList(0);
-        for (int member = firstMember; member < Math.min(endMember, slots); member++) {
-            if (byMember[member].length > 0 && profile.has(member)) {
-                ids.addElements(ids.size(), byMember[member]);
+        for (int member = firstMember; member < Math.min(endMember, lists.slots()); member++) {
+            if (of(member).length > 0 && profile.has(member)) {
+                ids.addElements(ids.size(), of(member));
             }
         }
         return ids;
@@ -48,42 +40,8 @@ public final class FormerIds {
         if (before.length < PER_MEMBER_MAX) {
             long[] ids = Arrays.copyOf(before, before.length + 1);
             ids[before.length] = id;
-            put(member, ids);
+            lists.put(member, ids);
         }
-    }
-
-    long[] take(int member) {
-        long[] ids = of(member);
-        put(member, NONE);
-        return ids;
-    }
-
-    void put(int member, long[] ids) {
-        if (member >= slots) {
-            if (ids.length == 0) {
-                return;
-            }
-            if (member >= byMember.length) {
-                byMember = Arrays.copyOf(byMember, Growth.capacity(byMember.length, member + 1));
-            }
-            Arrays.fill(byMember, slots, member + 1, NONE);
-            slots = member + 1;
-        }
-        arrayBytes += bytesOf(ids) - bytesOf(byMember[member]);
-        byMember[member] = ids;
-    }
-
-    void renumber(int[] numbers) {
-        for (int member = 0; member < slots; member++) {
-            if (byMember[member].length > 0) {
-                put(numbers[member], take(member));
-            }
-        }
-    }
-
-    void clear() {
-        slots = 0;
-        arrayBytes = 0;
     }
 
     /** Takes the rest of a record: for each ID, its member's number and its distance from the profile's own ID. */
@@ -98,7 +56,7 @@ public final class FormerIds {
                 in.varint();
                 ids[i] = profileId + in.zigzag();
             }
-            put(member, ids.length > PER_MEMBER_MAX ? Arrays.copyOf(ids, PER_MEMBER_MAX) : ids);
+            lists.put(member, ids.length > PER_MEMBER_MAX ? Arrays.copyOf(ids, PER_MEMBER_MAX) : ids);
         }
     }
 
@@ -113,18 +71,10 @@ public final class FormerIds {
     }
 
     void writeTo(ByteWriter out, int from, int to, IntUnaryOperator numberOf, long profileId) {
-        for (int member = from; member < Math.min(to, slots); member++) {
-            for (long id : byMember[member]) {
+        for (int member = from; member < Math.min(to, lists.slots()); member++) {
+            for (long id : of(member)) {
                 out.varint(numberOf.applyAsInt(member)).zigzag(id - profileId);
             }
         }
-    }
-
-    long heapBytes() {
-        return (long) Integer.BYTES * byMember.length + arrayBytes;
-    }
-
-    private static long bytesOf(long[] ids) {
-        return ids.length == 0 ? 0 : ARRAY_BYTES + (long) Long.BYTES * ids.length;
     }
 }

@@ -15,6 +15,7 @@ public final class LongFormWriter {
         IDENTIFIERS,
         TIMES,
         HOLDS,
+        FORMER_HOLDERS,
         FORMER_IDS
     }
 
@@ -62,7 +63,7 @@ public final class LongFormWriter {
             case EDGES -> writeHead();
             case TIMES -> ProfileRecord.writeNumbers(profile, out);
             case HOLDS -> out.varint(profile.holds().members());
-            case NUMBERING, IDENTIFIERS, FORMER_IDS -> {}
+            case NUMBERING, IDENTIFIERS, FORMER_HOLDERS, FORMER_IDS -> {}
         }
     }
 
@@ -73,6 +74,7 @@ public final class LongFormWriter {
             case IDENTIFIERS -> profile.members().writeTo(out, from, to);
             case TIMES -> ProfileRecord.writeTimes(profile, from, to, profile.hasSeen(), out);
             case HOLDS -> profile.holds().writeTo(out, from, to, member -> numbers[member], profile.hasSeen());
+            case FORMER_HOLDERS -> profile.formerHolders().writeTo(out, from, to, member -> numbers[member]);
             case FORMER_IDS -> profile.formerIds().writeTo(out, from, to, member -> numbers[member], profile.id());
         }
     }

@@ -2,9 +2,10 @@ package io.idgraph.graph.profile;
 
 import java.util.Arrays;
 
-/** Each member's age, seen time, {@link History} and {@link FormerIds}, by its number. */
+/** Each member's age, seen time, {@link History}, {@link FormerIds} and {@link FormerHolders}, by its number. */
 final class MemberTimes {
     final FormerIds formerIds = new FormerIds();
+    final FormerHolders formerHolders = new FormerHolders();
 
     private long[] ages;
     private long[] seen;
@@ -50,7 +51,8 @@ final class MemberTimes {
 
     /** Members keep their order, and those that are gone have {@link IdentifierList#ABSENT}. */
     void renumber(int[] numbers) {
-        formerIds.renumber(numbers);
+        formerIds.lists.renumber(numbers);
+        formerHolders.lists.renumber(numbers);
         for (int member = 0; member < numbers.length; member++) {
             if (numbers[member] != IdentifierList.ABSENT) {
                 set(numbers[member], ages[member], seen[member], histories[member]);
@@ -59,6 +61,6 @@ final class MemberTimes {
     }
 
     long heapBytes() {
-        return 3L * Long.BYTES * ages.length + formerIds.heapBytes();
+        return 3L * Long.BYTES * ages.length + formerIds.lists.heapBytes() + formerHolders.lists.heapBytes();
     }
 }

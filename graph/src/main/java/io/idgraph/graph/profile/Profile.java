@@ -289,6 +289,10 @@ public final class Profile implements LargeRecord, Tally {
         return times.formerIds;
     }
 
+    public FormerHolders formerHolders() {
+        return times.formerHolders;
+    }
+
     public Seniors seniors() {
         return seniors;
     }
@@ -414,7 +418,8 @@ public final class Profile implements LargeRecord, Tally {
         seniors.forget();
         edges.clear();
         holds.clear();
-        formerIds().clear();
+        formerIds().lists.clear();
+        formerHolders().lists.clear();
         twins = null;
         owner = NO_OWNER;
         ownerRank = Long.MAX_VALUE;
@@ -471,7 +476,8 @@ public final class Profile implements LargeRecord, Tally {
     /** Removes a member, but not its edges. Call {@link #replaceLostOwner} after. */
     public void remove(int member) {
         holds.take(member);
-        formerIds().take(member);
+        formerIds().lists.take(member);
+        formerHolders().lists.take(member);
         types.count(member, -1);
         members.remove(member);
     }
@@ -514,7 +520,8 @@ public final class Profile implements LargeRecord, Tally {
         IdentifierList source = other.members;
         int number = members.add(source.array(), source.offset(member), source.length(member));
         holds.put(number, other.holds.stored(member));
-        formerIds().put(number, other.formerIds().of(member));
+        formerIds().lists.put(number, other.formerIds().of(member));
+        formerHolders().lists.put(number, other.formerHolders().lists.of(member));
         return enrol(number, other.age(member), other.seen(member), other.history(member));
     }
 

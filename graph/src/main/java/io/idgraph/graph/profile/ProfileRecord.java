@@ -16,7 +16,7 @@ import java.util.BitSet;
  * members  the packed identifiers
  * then     varints: ID, version, position of the last split, each member's age (in the long form, with its seen time)
  *          and {@link History}
- * last     the {@link Holds}, and up to the record's end the {@link FormerIds}
+ * last     the {@link Holds}, any {@link FormerHolders}, and up to the record's end the {@link FormerIds}
  * </pre>
  *
  * {@link Twins} are two zero bytes, a blob with a bit for each member of the second, and the second's ID, version and
@@ -71,6 +71,7 @@ public final class ProfileRecord {
             profile.enrol(member, age, seen, withHistories ? History.read(in, age) : History.NONE);
         }
         profile.holds().restore(in, members, withSeen, withHistories);
+        profile.formerHolders().restore(in, members);
         profile.formerIds().restore(in, members, profile.id());
     }
 
@@ -101,6 +102,7 @@ public final class ProfileRecord {
         writeNumbers(profile, out);
         writeTimes(profile, 0, size, false, out);
         profile.holds().writeTo(out.varint(profile.holds().members()), 0, size, member -> member, withSeen);
+        profile.formerHolders().writeTo(out, 0, size, member -> member);
         profile.formerIds().writeTo(out, 0, size, member -> member, profile.id());
     }
 

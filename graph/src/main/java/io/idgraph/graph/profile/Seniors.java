@@ -61,6 +61,10 @@ public final class Seniors {
         return rank >= Role.BROWSER.firstRank;
     }
 
+    public static long ageIn(long rank) {
+        return rank & ((1L << CLASS_SHIFT) - 1);
+    }
+
     /** Whether members of these ranks have the same claim to own, but for their ages. */
     public static boolean areOfOneClass(long rank, long otherRank) {
         return rank >> CLASS_SHIFT == otherRank >> CLASS_SHIFT;

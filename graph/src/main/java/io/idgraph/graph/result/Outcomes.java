@@ -2,6 +2,7 @@ package io.idgraph.graph.result;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *          From the sixth edition, a link with both STILL_CONNECTED and LEFT_OUT begins that blob with a varint,
  *          which has a bit for the place of each identifier that it left out as erased.
  *          A status above 3 has HIGH_STATUS in place of its third bit, and HIGHER_STATUS of its fourth
+ *          From the seventh edition, a link that asked is followed by its stamps
+ * stamp    STAMP; a byte with the identifier's place; the version as a varint; unless that is 0, the ID in 8 bytes
  * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and a byte
  *          whose low three bits are its reason. Only release 0.4.0 set the others
  * </pre>
@@ -38,6 +41,7 @@ public final class Outcomes {
     private static final int SOME_ERASED = STILL_CONNECTED | LEFT_OUT;
     private static final int ERASURE = 64;
     private static final int HIGHER_STATUS = 128;
+    private static final int STAMP = 0xFE;
     private static final int END_OF_RUN = 0xFF;
 
     private final int count;
@@ -175,9 +179,23 @@ public final class Outcomes {
         return identifiers;
     }
 
+    /** Empty unless the event is a link that asked, under the seventh edition. */
+    public List<Stamp> stamps(int event) {
+        int start = index().offsets[event];
+        ByteReader in = new ByteReader(bytes, start + 1, bytes.length - start - 1);
+        skipBlobs(bytes[start], in);
+        List<Stamp> stamps = new ArrayList<>(1);
+        while (in.skipIf(STAMP)) {
+            int place = in.u8();
+            long version = in.varint();
+            stamps.add(new Stamp(place, version == 0 ? null : ProfileIds.textOf(in.i64()), version));
+        }
+        return stamps;
+    }
+
     private ByteReader omissionsAt(int start) {
         ByteReader in = new ByteReader(bytes, start + 1, bytes.length - start - 1);
-        skipDetails(bytes[start] & ~LEFT_OUT, in);
+        skipBlobs(bytes[start] & ~LEFT_OUT, in);
         return in.nested();
     }
 
@@ -192,6 +210,14 @@ public final class Outcomes {
     }
 
     private static void skipDetails(int code, ByteReader in) {
+        skipBlobs(code, in);
+        while (in.skipIf(STAMP)) {
+            in.skip(1);
+            in.skip(in.varint() == 0 ? 0 : Long.BYTES);
+        }
+    }
+
+    private static void skipBlobs(int code, ByteReader in) {
         if (statusOf(code) == Status.HELD) {
             in.skip(in.count());
         }
@@ -354,6 +380,15 @@ public final class Outcomes {
             }
             erasedPlaces = 0;
             leftOut.resize(0);
+        }
+
+        /** For the link that was added last. The ID is {@link ProfileIds#scrambled}. */
+        public void addStamp(int place, long id, long version) {
+            out.u8(STAMP).u8(place).varint(version).i64(id);
+        }
+
+        public void addStampOfNobody(int place) {
+            out.u8(STAMP).u8(place).varint(0);
         }
 
         public void addErasure(Erasure erasure) {

@@ -48,6 +48,7 @@ final class CurrentRules implements Rulebook {
         for (int i = 0; event.op().changesProfiles() && i < workspace.draftCount(); i++) {
             upgrade(workspace.draft(i));
         }
+        decision.holders().begin(event);
         if (!event.op().sees() && event.op() != Op.RETRY) { // Of those, only the linker can tell.
             if ((event.op() == Op.UNLINK || event.op() == Op.HOLD)
                     && home.edition().isAtLeast(Edition.FIFTH)) {

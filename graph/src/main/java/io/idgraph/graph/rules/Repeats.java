@@ -41,6 +41,11 @@ public final class Repeats {
         return event.op() == Op.LINK && !event.is(Flags.UNSURE) && event.ignoredTs() == Event.NONE_IGNORED;
     }
 
+    /** Whether an epoch may settle the link without its profile, which a stamp needs. */
+    public static boolean mayBeSettled(EventCursor event) {
+        return mayBeOne(event) && !event.asksForStamp();
+    }
+
     /**
      * Whether the link is a repeat within this profile. Changes nothing, and the slice must not change between calls.
      * A slice does not know its tenant's edition, but what is a repeat under the newest is one under all.

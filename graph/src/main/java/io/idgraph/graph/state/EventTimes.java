@@ -77,6 +77,10 @@ public final class EventTimes {
                 : Times.upTo(highest);
     }
 
+    public long present() {
+        return present;
+    }
+
     long prefetch() {
         return present;
     }

@@ -14,8 +14,8 @@ final class Transcript {
     void add(Decided decided) {
         Outcomes outcomes = decided.outcomes();
         for (int i = 0; i < outcomes.count(); i++) {
-            results.add(
-                    outcomes.position(i) + " " + outcomes.status(i) + outcomes.held(i) + outcomes.stillConnected(i));
+            results.add(outcomes.position(i) + " " + outcomes.status(i) + outcomes.held(i) + outcomes.stillConnected(i)
+                    + outcomes.stamps(i));
         }
         changes.raw(decided.changes());
     }

@@ -1,19 +1,23 @@
 package io.idgraph.server.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
-import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.Kind;
-import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.policy.Ranking;
+import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.graph.result.Status;
+import io.idgraph.graph.result.Stamp;
 import io.idgraph.rpc.Futures;
-import io.idgraph.server.intake.Submission.Lead;
+import io.idgraph.server.compat.LookedUpStamps;
+import io.idgraph.server.intake.Asker;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,32 +25,38 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Gatherers;
 
-/** Looks up the profiles of one request's saved links. They are saved already, so a lookup that fails only leaves its profile out. */
+/**
+ * Puts the stamps of one request's saved links into their results. A stamp counts as a lookup, and needs a key that still
+ * stands. The links are saved already, so a refusal only leaves their stamps out.
+ */
 final class Enrichment {
-    private static final int LOOKUPS_PER_READ = 1_000;
+    private static final int LOOKUPS_AT_ONCE = 1_000;
 
     private final Tenants tenants;
+    private final Authenticator authenticator;
     private final Call call;
-    private final List<CompletableFuture<?>> reads = new ArrayList<>(0);
+    private final List<CompletableFuture<?>> steps = new ArrayList<>(0);
+    private final List<EventResults.Part> parts = new ArrayList<>(0);
     private boolean hasEnded;
 
-    /** A link's profile, which is null if its strongest identifier has none, or may be somebody else's by now. */
-    record Found(String identifier, @Nullable ProfileView profile) {
+    /** With the link's strongest identifier, as its sender spelled it. */
+    record Found(String identifier, Stamp stamp) {
         void writeTo(JsonGenerator json) throws IOException {
-            json.writeStringField("profile_id", profile == null ? null : profile.id());
-            json.writeObjectField("version", profile == null ? null : profile.version());
+            json.writeStringField("profile_id", stamp.profileId());
+            if (stamp.profileId() == null) {
+                json.writeNullField("version");
+            } else {
+                json.writeNumberField("version", stamp.version());
+            }
             json.writeStringField("profile_of", identifier);
         }
     }
 
-    /** A link whose identifier was found in a profile that has changed since the link's position. */
-    private record Overtaken(Lead lead, long position, ProfileView profile) {}
-
-    Enrichment(Tenants tenants, Call call) {
+    Enrichment(Tenants tenants, Authenticator authenticator, Call call) {
         this.tenants = tenants;
+        this.authenticator = authenticator;
         this.call = call;
     }
 
@@ -61,127 +71,147 @@ final class Enrichment {
 
     /** Begins to fill in the part's profiles. */
     void add(EventResults.Part part, IntFunction<TenantEntry> tenantOfEvent) {
-        Map<String, List<Lead>> byTenant = new HashMap<>();
-        for (Lead lead : part.submission().leads()) {
-            if (part.places().applyAsInt(lead.indexInBatch()) >= 0) {
-                byTenant.computeIfAbsent(tenantOfEvent.apply(lead.index()).name(), _ -> new ArrayList<>())
-                        .add(lead);
+        Map<String, List<Asker>> byTenant = new HashMap<>();
+        for (Asker link : part.submission().askers()) {
+            if (part.places().applyAsInt(link.indexInBatch()) >= 0) {
+                byTenant.computeIfAbsent(tenantOfEvent.apply(link.index()).name(), _ -> new ArrayList<>())
+                        .add(link);
             }
         }
-        for (List<Lead> leads : byTenant.values()) {
-            TenantEntry tenant = tenantOfEvent.apply(leads.getFirst().index());
-            List<Overtaken> overtaken = new ArrayList<>(0);
-            List<CompletableFuture<?>> lookups = new ArrayList<>();
-            for (int from = 0; from < leads.size(); from += LOOKUPS_PER_READ) {
-                List<Lead> some = leads.subList(from, Math.min(leads.size(), from + LOOKUPS_PER_READ));
-                lookups.add(quietly(() ->
-                        withoutAliases(tenant, some).thenCompose(chosen -> read(tenant, chosen, part, overtaken))));
-            }
-            reads.add(quietly(() -> Futures.allEnded(lookups).thenCompose(_ -> check(tenant, overtaken, part))));
+        if (!byTenant.isEmpty()) {
+            parts.add(part);
+        }
+        for (List<Asker> links : byTenant.values()) {
+            steps.add(new OfTenant(tenantOfEvent.apply(links.getFirst().index()), part).stamp(links));
         }
     }
 
     /** Completes once all have ended, or the request is this old. It never fails. */
     CompletableFuture<?> endWithin(long millis) {
-        return call.request().within(millis, Futures.allEnded(reads)).handle((_, _) -> hasEnded = true);
-    }
-
-    /** A refusal for the quota is an HTTP error, which only the API tells from an internal one. */
-    private static <T> CompletableFuture<?> quietly(Supplier<CompletableFuture<T>> read) {
-        return Futures.attempt(read).handle((_, thrown) -> thrown == null ? null : Api.errorOf(thrown));
-    }
-
-    /** An alias may be taken by somebody else. Only the home knows the policy, so it is asked only where that can matter. */
-    private CompletableFuture<List<Lead>> withoutAliases(TenantEntry tenant, List<Lead> leads) {
-        if (leads.stream().allMatch(lead -> lead.next() == null)) {
-            return CompletableFuture.completedFuture(leads);
+        if (parts.isEmpty()) {
+            return completedFuture(true);
         }
-        return call.onLoop(() -> tenants.service().describe(tenant))
-                .thenApply(info -> leads.stream()
-                        .map(lead -> lead.skipping(info.policy().aliasTypes()))
-                        .toList());
-    }
-
-    private CompletableFuture<Void> read(
-            TenantEntry tenant, List<Lead> leads, EventResults.Part part, List<Overtaken> overtaken) {
-        Outcomes outcomes = Objects.requireNonNull(part.outcomes());
-        long position =
-                outcomes.position(part.places().applyAsInt(leads.getLast().indexInBatch()));
-        List<Identifier> identifiers = leads.stream().map(Lead::identifier).toList();
-        return tenants.quotas()
-                .lookUp(call, tenant, leads.size(), () -> resolve(tenant, identifiers, position))
-                .thenAccept(found -> {
-                    EventCursor links = part.submission().batch().cursor();
-                    for (int i = 0; !hasEnded && i < leads.size(); i++) {
-                        Lead lead = leads.get(i);
-                        ProfileView profile = mayHavePassedOn(lead, outcomes, part, links)
-                                ? null
-                                : found.profiles().get(i);
-                        long linked = outcomes.position(part.places().applyAsInt(lead.indexInBatch()));
-                        if (profile != null && profile.version() > linked) {
-                            overtaken.add(new Overtaken(lead, linked, profile));
-                        } else {
-                            give(part, lead, profile);
-                        }
-                    }
-                });
-    }
-
-    /** An identifier that may have changed hands gets null. Sent again, its link might get the new holder. */
-    private CompletableFuture<?> check(TenantEntry tenant, List<Overtaken> links, EventResults.Part part) {
-        if (links.isEmpty() || hasEnded) {
-            return CompletableFuture.completedFuture(true);
-        }
-        var handovers = new Handovers(
-                links.stream().map(link -> link.lead.identifier()).toList(),
-                links.stream().mapToLong(Overtaken::position).min().orElseThrow());
-        long through =
-                links.stream().mapToLong(link -> link.profile.version()).max().orElseThrow();
-        Handovers.Feed feed = (after, limit) -> ReadShares.persistently(
-                call, () -> call.onLoop(() -> tenants.service().changes(tenant, after, limit)));
-        return handovers.read(feed, through).whenComplete((_, _) -> {
-            for (Overtaken link : links) {
-                long version = link.profile.version();
-                if (!hasEnded && handovers.reaches(version)) {
-                    boolean isHandedOver = handovers.includes(link.lead.identifier(), link.position, version);
-                    give(part, link.lead, isHandedOver ? null : link.profile);
-                }
+        // The write may have waited, so that its stamps show what was linked after the key's revocation.
+        CompletableFuture<?> allowed = call.request()
+                .within(millis, Futures.allEnded(steps))
+                .handle((_, _) -> hasEnded = true)
+                .thenCompose(_ ->
+                        call.request().within(millis, authenticator.ifKeyStands(call, () -> completedFuture(true))));
+        return allowed.handle((_, thrown) -> {
+            if (thrown != null) {
+                parts.forEach(part -> part.profiles().clear());
             }
+            return true;
         });
     }
 
-    private static void give(EventResults.Part part, Lead lead, @Nullable ProfileView profile) {
-        part.profiles().put(lead.indexInBatch(), new Found(lead.asSent(), profile));
+    /** A refusal for the quota is an HTTP error, which only the API tells from an internal one. */
+    private static <T> CompletableFuture<?> quietly(Supplier<CompletableFuture<T>> step) {
+        return Futures.attempt(step).handle((_, thrown) -> thrown == null ? null : Api.errorOf(thrown));
     }
 
-    /** A phone number or a tablet that was erased, expired or retracted before the link came may be its next holder's. */
-    private static boolean mayHavePassedOn(Lead lead, Outcomes outcomes, EventResults.Part part, EventCursor links) {
-        int place = part.places().applyAsInt(lead.indexInBatch());
-        return outcomes.status(place) == Status.ERASED
-                || (outcomes.metRetraction(place) && lead.identifier().kind() != Kind.LOGIN)
-                || isAmong(outcomes.erasedPlaces(place), lead, links)
-                || (outcomes.hasLeftOut() && outcomes.leftOut(place).contains(lead.identifier()));
-    }
+    private final class OfTenant implements LookedUpStamps.Source {
+        private final TenantEntry tenant;
+        private final EventResults.Part part;
+        private final Outcomes outcomes;
+        private final LookedUpStamps lookedUp;
 
-    /** The places are those of the batch, which sorts a link's identifiers. The cursor only moves on, as the leads do. */
-    private static boolean isAmong(int places, Lead lead, EventCursor links) {
-        if (places == 0) {
+        OfTenant(TenantEntry tenant, EventResults.Part part) {
+            this.tenant = tenant;
+            this.part = part;
+            outcomes = Objects.requireNonNull(part.outcomes());
+            lookedUp = new LookedUpStamps(this, outcomes);
+        }
+
+        CompletableFuture<?> stamp(List<Asker> links) {
+            List<CompletableFuture<?>> counted = new ArrayList<>();
+            links.stream()
+                    .gather(Gatherers.windowFixed(LOOKUPS_AT_ONCE))
+                    .forEach(some -> counted.add(
+                            quietly(() -> tenants.quotas().lookUp(call, tenant, some.size(), () -> take(some)))));
+            return quietly(() -> Futures.allEnded(counted)
+                    .thenCompose(_ -> hasEnded
+                            ? completedFuture(true)
+                            : lookedUp.checkOvertaken().thenApply(_ -> true)));
+        }
+
+        /** Those that the rules of an earlier edition saved have no stamps, and are looked up. */
+        private CompletableFuture<Void> take(List<Asker> links) {
+            List<Asker> unstamped = new ArrayList<>(0);
+            for (Asker link : links) {
+                if (!takeFirstNamed(link, outcomes.stamps(outcomeOf(link)))) {
+                    unstamped.add(link);
+                }
+            }
+            tenants.floors().of(call).raise(tenant, outcomes.position(outcomeOf(links.getLast())));
+            return unstamped.isEmpty()
+                    ? completedFuture(null)
+                    : rankingFor(unstamped)
+                            .thenCompose(ranking -> lookedUp.lookUp(unstamped.stream()
+                                    .map(link -> withStrongest(link, ranking))
+                                    .toList()));
+        }
+
+        private boolean takeFirstNamed(Asker link, List<Stamp> stamps) {
+            for (Asker.Named named : link.named()) {
+                for (Stamp stamp : stamps) {
+                    if (stamp.place() == named.place()) {
+                        give(link, named, stamp);
+                        return true;
+                    }
+                }
+            }
             return false;
         }
-        links.advanceTo(lead.indexInBatch());
-        return IntStream.range(0, links.identifierCount())
-                .anyMatch(i -> (places & 1 << i) != 0 && links.identifier(i).equals(lead.identifier()));
-    }
 
-    private CompletableFuture<Resolution> resolve(TenantEntry tenant, List<Identifier> identifiers, long atLeast) {
-        IdentityService service = tenants.service();
-        return tenants.floors()
-                .of(call)
-                .read(
-                        tenant,
-                        atLeast,
-                        least -> ReadShares.persistently(
-                                call, () -> call.onLoop(() -> service.resolve(tenant, identifiers, false, least))),
-                        Resolution::asOf);
+        private void give(Asker link, Asker.Named strongest, Stamp stamp) {
+            if (!hasEnded) {
+                part.profiles().put(link.indexInBatch(), new Found(strongest.asSent(), stamp));
+            }
+        }
+
+        private int outcomeOf(Asker link) {
+            return part.places().applyAsInt(link.indexInBatch());
+        }
+
+        private CompletableFuture<Ranking> rankingFor(List<Asker> links) {
+            boolean needsPolicy = links.stream()
+                    .anyMatch(link -> Pick.needsPolicy(
+                            link.named().stream().map(Asker.Named::identifier).toList()));
+            return needsPolicy
+                    ? call.onLoop(() -> tenants.service().describe(tenant)).thenApply(info -> Ranking.of(info.policy()))
+                    : completedFuture(Ranking.DEFAULT);
+        }
+
+        private LookedUpStamps.Link withStrongest(Asker link, Ranking ranking) {
+            Asker.Named strongest =
+                    Collections.min(link.named(), Comparator.comparing(Asker.Named::identifier, ranking));
+            return new LookedUpStamps.Link(link, strongest, outcomeOf(link));
+        }
+
+        @Override
+        public void give(LookedUpStamps.Link link, Stamp stamp) {
+            give(link.asker(), link.strongest(), stamp);
+        }
+
+        @Override
+        public CompletableFuture<Resolution> resolve(List<Identifier> identifiers, long atLeast) {
+            return tenants.floors()
+                    .of(call)
+                    .read(
+                            tenant,
+                            atLeast,
+                            least -> read(() -> tenants.service().resolve(tenant, identifiers, false, least)),
+                            Resolution::asOf);
+        }
+
+        @Override
+        public CompletableFuture<HistoryPage<Change>> changes(long after, int limit) {
+            return read(() -> tenants.service().changes(tenant, after, limit));
+        }
+
+        private <T> CompletableFuture<T> read(Supplier<CompletableFuture<T>> onLoop) {
+            return ReadShares.persistently(call, () -> call.onLoop(onLoop));
+        }
     }
 }

@@ -50,7 +50,7 @@ final class EventResults {
      *
      * @param outcomes null if every event was refused or must be sent again
      * @param places for each event of the batch, its place among the outcomes, or that of an {@link Unsaved}
-     * @param profiles by event of the batch, those that {@link Enrichment} has looked up
+     * @param profiles by event of the batch, the stamps that {@link Enrichment} has given
      */
     record Part(
             Submission submission,

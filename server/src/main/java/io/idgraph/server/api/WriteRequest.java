@@ -91,10 +91,10 @@ final class WriteRequest {
 
     /** For a JSON array, or JSON Lines, of one tenant's events. */
     static Function<EventParser, Submission> readerOfLists(Call call, String source) {
-        boolean notesLeads = Enrichment.isAsked(call);
+        boolean asksForStamps = Enrichment.isAsked(call);
         return parser -> source.equals("segment")
-                ? parser.notingLeads(notesLeads).segmentEvents()
-                : parser.notingLeads(notesLeads).nativeEvents(EventIntake.hasWriteKey(call));
+                ? parser.askingForStamps(asksForStamps).segmentEvents()
+                : parser.askingForStamps(asksForStamps).nativeEvents(EventIntake.hasWriteKey(call));
     }
 
     /** Fails as the tenant's write does. */
@@ -115,7 +115,7 @@ final class WriteRequest {
                 });
         ticket.closeAfter(saved);
         return saved.thenCompose(part -> {
-            var profiles = new Enrichment(tenants, call);
+            var profiles = new Enrichment(tenants, intake.admission().authenticator(), call);
             profiles.add(part, _ -> tenant.entry());
             return profiles.endWithin(call.timeoutMillis() - ANSWER_MILLIS).thenApply(_ -> part);
         });
@@ -135,7 +135,7 @@ final class WriteRequest {
     CompletableFuture<Response> saveForMany(Supplier<TenantTable> table) {
         RequestBody body = call.request().body();
         EventParser parser = parserOf(body.array(), body.length(), new Recipient("", Policy.DEFAULT.spelling()))
-                .notingLeads(Enrichment.isAsked(call));
+                .askingForStamps(Enrichment.isAsked(call));
         Supplier<MultiTenantSubmission> parse = () -> parser.mixedEvents(
                 new EventParser.Addressees(
                         table.get(),
@@ -287,7 +287,7 @@ final class WriteRequest {
     }
 
     private CompletableFuture<?> enrich(MultiTenantSubmission mixed, List<LateTenant> late, long timeoutMillis) {
-        var profiles = new Enrichment(tenants, call);
+        var profiles = new Enrichment(tenants, intake.admission().authenticator(), call);
         profiles.add(
                 results.getFirst(),
                 event -> mixed.parts().tenants()[mixed.partOfParsed().getInt(event)]);

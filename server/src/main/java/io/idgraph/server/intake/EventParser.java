@@ -17,7 +17,7 @@ public final class EventParser {
     private final Recipient recipient;
     private final long nowMillis;
     private @Nullable Origin origin;
-    private boolean notesLeads;
+    private boolean asksForStamps;
     private int level = Levels.OF_THIS_RELEASE.newest();
 
     /**
@@ -57,9 +57,9 @@ public final class EventParser {
         return this;
     }
 
-    /** See {@link Submission#leads}. */
-    public EventParser notingLeads(boolean wanted) {
-        notesLeads = wanted;
+    /** See {@link Submission#askers}. */
+    public EventParser askingForStamps(boolean wanted) {
+        asksForStamps = wanted;
         return this;
     }
 
@@ -98,7 +98,7 @@ public final class EventParser {
     }
 
     private SubmissionBuilder builder() {
-        return new SubmissionBuilder(recipient, nowMillis, length, level).notingLeads(notesLeads);
+        return new SubmissionBuilder(recipient, nowMillis, length, level).askingForStamps(asksForStamps);
     }
 
     private EventSorter single(EventFormat format) {

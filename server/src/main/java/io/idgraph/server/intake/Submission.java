@@ -12,7 +12,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One request's events, parsed.
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventCount all the events, refused ones too
  * @param remarks in order of index
  * @param doubts the links whose time cannot outrank any retraction
- * @param leads one for each link, if profiles were asked for
+ * @param askers one for each link, if profiles were asked for
  * @param decisions the events that are not links
  */
 public record Submission(
@@ -30,28 +29,12 @@ public record Submission(
         boolean hasUnlinks,
         List<Remark> remarks,
         List<Doubt> doubts,
-        List<Lead> leads,
+        List<Asker> askers,
         List<Decision> decisions) {
     private static final int OBJECT_OVERHEAD = 96;
 
     /** What to say of a link if it turns out to be stale, since its sender may be right and would never know. */
     public record Doubt(int indexInBatch, Remark ifStale) {}
-
-    /**
-     * A link's {@linkplain Strongest strongest} valid identifier, and how its sender spelled that.
-     *
-     * @param next the next strongest, if this one is of a type that the tenant's policy may call an alias
-     */
-    public record Lead(
-            int index,
-            int indexInBatch,
-            Identifier identifier,
-            String asSent,
-            @Nullable Lead next) {
-        public Lead skipping(List<String> aliasTypes) {
-            return next != null && aliasTypes.contains(identifier.type()) ? next.skipping(aliasTypes) : this;
-        }
-    }
 
     /** An event that is no link. Its index in the batch is negative if it was refused. */
     public record Decision(int index, int indexInBatch, Op op, boolean isForbidden) {}
@@ -59,10 +42,13 @@ public record Submission(
     /** About how much memory this holds while it waits to be saved. */
     public long bytes() {
         long bytes = batch.byteSize() + (long) OBJECT_OVERHEAD * decisions.size();
-        for (Lead lead : leads) {
-            bytes += 2 * OBJECT_OVERHEAD
-                    + lead.identifier().packed().length
-                    + 2L * lead.asSent().length();
+        for (Asker link : askers) {
+            bytes += OBJECT_OVERHEAD;
+            for (Asker.Named named : link.named()) {
+                bytes += OBJECT_OVERHEAD
+                        + named.identifier().packed().length
+                        + 2L * named.asSent().length();
+            }
         }
         for (Remark remark : remarks) {
             bytes += bytesOf(remark);
@@ -118,7 +104,7 @@ public record Submission(
         if (outcomes.hasLeftOut()) {
             addExpired(outcomes, places, all);
         }
-        return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of(), leads, decisions);
+        return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of(), askers, decisions);
     }
 
     private void addExpired(Outcomes outcomes, IntUnaryOperator places, SortedMap<Integer, Remark> all) {

@@ -2,6 +2,7 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.control.api.Feature;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventWeight;
@@ -40,10 +41,10 @@ final class SubmissionBuilder {
     private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
     private final List<Submission.Doubt> doubts = new ArrayList<>();
-    private final List<Submission.Lead> leads = new ArrayList<>();
+    private final List<Asker> askers = new ArrayList<>();
     private final List<Submission.Decision> decisions = new ArrayList<>();
     /** Null unless profiles were asked for. */
-    private @Nullable Strongest strongest;
+    private Asker.@Nullable Builder asker;
 
     private Normaliser normaliser;
     private Recipient recipient;
@@ -97,8 +98,8 @@ final class SubmissionBuilder {
         return this;
     }
 
-    SubmissionBuilder notingLeads(boolean wanted) {
-        strongest = wanted ? new Strongest() : null;
+    SubmissionBuilder askingForStamps(boolean wanted) {
+        asker = wanted ? new Asker.Builder() : null;
         return this;
     }
 
@@ -203,8 +204,8 @@ final class SubmissionBuilder {
 
     void clearIdentifiers() {
         identifiers.clear();
-        if (strongest != null) {
-            strongest.clear();
+        if (asker != null) {
+            asker.clear();
         }
         ignored.clear();
         unfitForLinks.clear();
@@ -232,9 +233,8 @@ final class SubmissionBuilder {
         Flaw formFlaw = flawOf(type, json);
         Flaw flaw = formFlaw == null ? normaliser.strictLinkFlaw() : formFlaw;
         if (flaw == null) {
-            identifiers.add(normaliser.packed(), 0);
-            if (strongest != null) {
-                strongest.consider(normaliser.packed(), prefixOf(type) + echo(json));
+            if (identifiers.add(normaliser.packed(), 0) && asker != null) {
+                asker.add(normaliser.packed(), prefixOf(type) + echo(json));
             }
         } else {
             ignore(type, json, flaw);
@@ -255,11 +255,8 @@ final class SubmissionBuilder {
     void add(Value value) {
         if (value.identifier == null) {
             list(value.ifLeftOut);
-        } else if (!isOverfull()) {
-            identifiers.add(value.identifier.packed(), 0);
-            if (strongest != null) {
-                strongest.consider(value.identifier.packed(), value.ifLeftOut.text());
-            }
+        } else if (!isOverfull() && identifiers.add(value.identifier.packed(), 0) && asker != null) {
+            asker.add(value.identifier.packed(), value.ifLeftOut.text());
         }
     }
 
@@ -326,14 +323,16 @@ final class SubmissionBuilder {
             if (losesToAnyUnlink) {
                 doubts.add(new Submission.Doubt(batchCount, remark(RefusalReason.STALE_WITHOUT_TS)));
             }
-            if (strongest != null && op == Op.LINK) {
-                leads.add(strongest.asLead(eventCount, batchCount));
+            int asks = Flags.NONE;
+            if (asker != null && op == Op.LINK) {
+                askers.add(asker.build(eventCount, batchCount, identifiers));
+                asks = Feature.SEVENTH_EDITION.isOnAt(level) ? Flags.ASKS_FOR_STAMP : Flags.NONE;
             }
             batchCount++;
             int bytesBefore = batch.byteSize();
             boolean received = ts == Timestamps.ABSENT;
             int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
-            batch.add(op, flags | moreFlags, id, received ? nowMillis : ts, ignoredTs, shown, identifiers);
+            batch.add(op, flags | moreFlags | asks, id, received ? nowMillis : ts, ignoredTs, shown, identifiers);
             hasUnlinks |= op == Op.UNLINK;
             int bytes = batch.byteSize() - bytesBefore;
             measure.add(bytes, EventWeight.of(identifiers.size(), bytes), op == Op.LINK);
@@ -359,7 +358,7 @@ final class SubmissionBuilder {
     }
 
     Submission build() {
-        return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts, leads, decisions);
+        return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts, askers, decisions);
     }
 
     private void note(@Nullable Flaw flaw, JsonScanner json) {
@@ -377,9 +376,8 @@ final class SubmissionBuilder {
     }
 
     private void addPacked(JsonScanner json) {
-        identifiers.add(normaliser.packed(), 0);
-        if (strongest != null) {
-            strongest.consider(normaliser.packed(), echo(json));
+        if (identifiers.add(normaliser.packed(), 0) && asker != null) {
+            asker.add(normaliser.packed(), echo(json));
         }
     }
 

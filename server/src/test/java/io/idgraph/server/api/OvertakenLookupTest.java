@@ -1,63 +1,42 @@
 package io.idgraph.server.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.IdentityService;
-import io.idgraph.control.api.TenantEntry;
-import io.idgraph.graph.event.EventBatch;
+import io.idgraph.control.api.Levels;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.server.TestClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** With {@code profiles=true}, other requests come between a link and its lookup. The real API is in front of a simulated cluster. */
+/** Before level 4 a stamp is looked up, so other requests can come between it and its link. */
 @ParameterizedClass
 @ValueSource(ints = {1, 3})
-class OvertakenLookupTest {
-    private static final String PHONE = "phone:+14155552671";
-    private static final String EMAIL = "email:ann@shop.org";
-    private static final long NOW = 1_700_000_000_000L;
-
-    private final MeteredCluster cluster = new MeteredCluster(1, 3);
-    private final IdentityService service = cluster.gateways.getFirst().node.service();
-    private final StandInNode node = new StandInNode();
-    private final TestClient client = node.client("key");
+class OvertakenLookupTest extends StampFixture {
     private final AtomicInteger feedReads = new AtomicInteger();
-    private final TenantEntry tenant;
-    private final AtomicLong time = new AtomicLong(NOW);
 
     OvertakenLookupTest(int partitions) throws IOException {
-        tenant = cluster.put("t", partitions);
-        node.answer("nowMillis", _ -> time.get());
-        node.answer("write", given -> simulate(() -> service.write(tenant, "", (EventBatch) given[2])));
+        super(partitions);
+        node.returns.put("level", Levels.THIRD);
         node.answer("changes", given -> {
             feedReads.incrementAndGet();
             return simulate(() -> service.changes(tenant, (long) given[1], (int) given[2]));
         });
-    }
-
-    @AfterEach
-    void close() {
-        node.close();
     }
 
     @Test
@@ -177,16 +156,25 @@ class OvertakenLookupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "any split that changes its ID may be a handover", withExceptions = AssertionError.class)
-    void aBrowserThatIsSplitOffAndGoesToNobodyGetsAStamp() {
-        send(link("login:ann", "cookie:c"));
-        String hers = profileOf("login:ann").id();
+    @ExpectedToFail(value = "only the rules of level 4 know who had it", withExceptions = AssertionError.class)
+    void aResentLinkOfOnlyHerNumberDoesNotGetItsNextHolder() {
+        String hers = link(PHONE);
+        send(link("login:ann", PHONE), hers, op("unlink", "login:ann", PHONE), link("login:bob", PHONE));
 
-        JsonNode result = stamp(link("cookie:c"), () -> send(op("unlink", "login:ann", "cookie:c")));
+        assertNoId(stamp(hers, () -> {}));
+    }
 
-        assertThat(result.get("profile_id").textValue())
-                .as("%s", result)
-                .isIn(hers, profileOf("cookie:c").id());
+    @Test
+    void aTypeThatPeopleShareIsNotTheStrongest() {
+        changePolicy(new PolicyChange(null, null, List.of("phone", "device", "cookie", "household"), null, null, null));
+        node.answer("describe", _ -> simulate(() -> service.describe(tenant)));
+        send(link(EMAIL, "household:h"), link("card:bobs", "cookie:b"));
+
+        assertThat(stamp(link("household:h", "card:bobs"), () -> {})
+                        .get("profile_id")
+                        .textValue())
+                .isEqualTo(profileOf("card:bobs").id())
+                .isNotEqualTo(profileOf(EMAIL).id());
     }
 
     @Test
@@ -287,32 +275,5 @@ class OvertakenLookupTest {
         others.run();
         released.complete(true);
         return reply.join().at("/results/0");
-    }
-
-    private void send(String... events) {
-        client.post("/v1/tenants/t/events", "[" + String.join(",", events) + "]")
-                .ok();
-    }
-
-    private String link(String... identifiers) {
-        return op("link", identifiers);
-    }
-
-    /** An hour apart, so that an erasure keeps no later link out. */
-    private String op(String op, String... identifiers) {
-        long ts = time.addAndGet(3_600_000);
-        return "{op:'%s', id:'e%d', ts:%d, identifiers:['%s']}".formatted(op, ts, ts, String.join("','", identifiers));
-    }
-
-    private @Nullable ProfileView profileOf(String identifier) {
-        return simulate(() ->
-                        service.resolve(tenant, List.of(Identifier.of(identifier)), false, IdentityService.LATEST))
-                .join()
-                .profiles()
-                .getFirst();
-    }
-
-    private synchronized <T> CompletableFuture<T> simulate(Supplier<CompletableFuture<T>> call) {
-        return completedFuture(cluster.world.await(call.get(), 10_000));
     }
 }

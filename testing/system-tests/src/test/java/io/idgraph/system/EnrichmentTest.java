@@ -129,7 +129,7 @@ class EnrichmentTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void norIfHerErasureAndHisLinkFollowInTheSameRequest(int partitions) {
+    void herErasureAndHisLinkInTheSameRequestShowOnlyWhenItIsSentAgain(int partitions) {
         Tenant tenant = SharedCluster.newTenant("enriched-at-once-" + partitions, Map.of("partitions", partitions));
         String phone = "phone:+14155552671";
         List<Event> events = List.of(
@@ -141,10 +141,14 @@ class EnrichmentTest {
         List<Result> first = tenant.sendWithProfiles(events);
         List<Result> again = tenant.sendWithProfiles(events);
 
-        assertThat(List.of(first, again))
-                .allSatisfy(results -> assertThat(results)
-                        .extracting(Result::profileId)
-                        .containsExactly(idOf(tenant, "login:eve"), null, null, idOf(tenant, "login:bob")));
+        String hers = first.get(1).profileId();
+        assertThat(hers).isNotNull().isNotEqualTo(idOf(tenant, "login:bob"));
+        assertThat(first)
+                .extracting(Result::profileId)
+                .containsExactly(idOf(tenant, "login:eve"), hers, null, idOf(tenant, "login:bob"));
+        assertThat(again)
+                .extracting(Result::profileId)
+                .containsExactly(idOf(tenant, "login:eve"), null, null, idOf(tenant, "login:bob"));
     }
 
     @Test

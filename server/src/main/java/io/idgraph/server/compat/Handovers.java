@@ -1,4 +1,4 @@
-package io.idgraph.server.api;
+package io.idgraph.server.compat;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

@@ -1,0 +1,138 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.draft.Work;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.policy.Ranking;
+import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.profile.Standing;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Stamp;
+import io.idgraph.graph.slice.ProfileReader;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.RecentLinks;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Gives a link that has just been applied its {@link Stamp}s, and changes nothing. The log has its identifiers sorted, so
+ * each of the strongest gets one, and the gateway takes that of the first named. See journal/stamps-from-the-rules.md.
+ */
+final class Stamper {
+    private final Home home;
+    private final Slice slice;
+    private final Outcomes.Builder outcomes;
+    private final Work work;
+    private final Ranking ranking;
+    private final ProfileIds ids;
+    private final Profile spare;
+    private final ProfileReader reader = new ProfileReader();
+    private final LongArrayList handles = new LongArrayList();
+
+    Stamper(Home home, Slice slice, Outcomes.Builder outcomes, Work work) {
+        this.home = home;
+        this.slice = slice;
+        this.outcomes = outcomes;
+        this.work = work;
+        ranking = Ranking.of(home.policy());
+        ids = new ProfileIds(home.keys());
+        spare = new Profile(home.keys());
+    }
+
+    /** {@code leftOut} has a bit for the place of each identifier that did not count. No weaker one stands in for it. */
+    void stamp(EventCursor link, int leftOut) {
+        work.addFullEvent();
+        for (int rest = strongestOf(link); rest != 0; rest &= rest - 1) {
+            int place = Integer.numberOfTrailingZeros(rest);
+            if ((leftOut & 1 << place) != 0 || !stampIfOwn(link, place)) {
+                outcomes.addStampOfNobody(place);
+            }
+        }
+    }
+
+    private int strongestOf(EventCursor link) {
+        byte[] array = link.array();
+        int best = 0;
+        int equals = 1;
+        for (int i = 1; i < link.identifierCount(); i++) {
+            int order = ranking.compare(array, link.identifierOffset(i), array, link.identifierOffset(best));
+            best = order < 0 ? i : best;
+            equals = order < 0 ? 1 << i : order == 0 ? equals | 1 << i : equals;
+        }
+        return equals;
+    }
+
+    private boolean stampIfOwn(EventCursor link, int place) {
+        int offset = link.identifierOffset(place);
+        int length = link.identifierLength(place);
+        long key = slice.keys().identifier(link.array(), offset, length);
+        for (int i = 0, count = slice.candidates(key, handles); i < count; i++) {
+            long handle = handles.getLong(i);
+            if (!reader.fetch(home.giantsOr(slice, handle), handle)) {
+                continue;
+            }
+            Profile found = reader.unpack(spare);
+            work.addUnpacking(reader.takeUnpackedBytes());
+            int member = found.members().indexOf(link.array(), offset, length);
+            if (member != IdentifierList.ABSENT) {
+                Profile profile = found.holderOf(member);
+                boolean isOwn = !hasPassedOn(profile, member, link);
+                if (isOwn) {
+                    outcomes.addStamp(place, ids.scrambled(profile.id()), profile.version());
+                }
+                return isOwn;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasPassedOn(Profile profile, int member, EventCursor link) {
+        return (hasLeftAHolder(profile, member, link) || mayHaveLeftOneUnnoted(profile, member, link))
+                && isWithAnotherPerson(profile, member);
+    }
+
+    /** A link that is resent under its ID may have been given a new time. */
+    private boolean hasLeftAHolder(Profile profile, int member, EventCursor link) {
+        if (!profile.formerHolders().hasLeftOneSince(profile, member, Marks.NONE)) {
+            return false;
+        }
+        work.addEdgesSeen(profile.size() + RecentLinks.PER_LANE);
+        return profile.formerHolders().hasLeftOneSince(profile, member, link.ts())
+                || home.recentLinks().isResent(link);
+    }
+
+    /** Earlier editions kept no holders, but a member that has changed hands has partners outside, or has met two people. */
+    private boolean mayHaveLeftOneUnnoted(Profile profile, int member, EventCursor link) {
+        long notedSince = home.policy().editionSince();
+        return notedSince != 0
+                && link.ts() <= notedSince
+                && (profile.holds().of(member).partners() > 0 || History.hasMetTwoOfAKind(profile.history(member)));
+    }
+
+    /** Whether another member stands for a person, and at least as well. A login is nobody's but its own. */
+    private boolean isWithAnotherPerson(Profile profile, int member) {
+        Standing own = standingOf(profile, member);
+        if (own == Standing.LOGIN) {
+            return false;
+        }
+        Standing least = own == Standing.BROWSER ? Standing.WEAK : own;
+        int owner = home.edition().ownerOf(profile);
+        if (owner != member && !least.isAbove(standingOf(profile, owner))) {
+            return true;
+        }
+        work.addMembersMoved(profile.size());
+        for (int other = 0; other < profile.members().slots(); other++) {
+            if (other != member && profile.has(other) && !least.isAbove(standingOf(profile, other))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Standing standingOf(Profile profile, int member) {
+        return ranking.standingOf(profile.members().array(), profile.members().offset(member));
+    }
+}
