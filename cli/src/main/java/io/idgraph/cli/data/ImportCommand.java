@@ -272,6 +272,7 @@ public final class ImportCommand implements Callable<Integer> {
                 sightings,
                 newEmails ? null : tenants.known(name),
                 () -> tenants.confirmsEmails(name),
+                type -> tenants.joinsPeople(name, type),
                 roundIds,
                 () -> tenants.remarkOnce(PARTIAL)));
     }

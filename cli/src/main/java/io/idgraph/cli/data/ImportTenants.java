@@ -14,6 +14,7 @@ import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.policy.Policy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,11 +38,13 @@ final class ImportTenants {
         IdgraphClient connect() throws IOException;
     }
 
+    private record ForChecks(boolean confirmsEmails, List<String> sharedTypes) {}
+
     private final Connector connector;
     private final Terminal terminal;
     private final boolean isDryRun;
     private final Map<String, Normalisation> spellings = new HashMap<>();
-    private final Map<String, Boolean> confirmsEmails = new HashMap<>();
+    private final Map<String, ForChecks> forChecks = new HashMap<>();
     private final Set<String> named = new HashSet<>();
     private final Set<String> remarked = ConcurrentHashMap.newKeySet();
     private final Map<String, Boolean> hasIdentifiers = new ConcurrentHashMap<>();
@@ -133,8 +136,7 @@ final class ImportTenants {
             }
             goOnWithout(e, "Groups are held to the default limits, since the tenant's cannot be read");
         }
-        List<String> aliasTypes =
-                policy.path("alias_types").valueStream().map(JsonNode::asText).toList();
+        List<String> aliasTypes = textsOf(policy.path("alias_types"));
         if (aliasType != null && !aliasTypes.contains(aliasType)) {
             throw new UncheckedIOException(new IOException(
                     "nothing was imported, because %2$s is not among the alias_types of %1$s. Add it with: idgraph tenant policy %1$s --alias-types %3$s"
@@ -150,18 +152,30 @@ final class ImportTenants {
         return new GroupedRows.Terms(spelling(name), limits, sizeMax, aliasTypes);
     }
 
-    /** A policy that cannot be read is taken for the default. This changes no event, so an outage is left to the sending. */
     boolean confirmsEmails(String name) {
-        return confirmsEmails.computeIfAbsent(name, _ -> {
+        return forChecks(name).confirmsEmails;
+    }
+
+    boolean joinsPeople(String name, String type) {
+        return !forChecks(name).sharedTypes.contains(type);
+    }
+
+    /** A policy that cannot be read is taken for the default. This changes no event, so an outage is left to the sending. */
+    private ForChecks forChecks(String name) {
+        return forChecks.computeIfAbsent(name, _ -> {
             try {
-                return client().tenant(name)
-                        .call(Request.get())
-                        .path("confirm_emails")
-                        .asBoolean(true);
+                JsonNode policy = client().tenant(name).call(Request.get());
+                List<String> shared = new ArrayList<>(textsOf(policy.path("weak_types")));
+                shared.addAll(textsOf(policy.path("alias_types")));
+                return new ForChecks(policy.path("confirm_emails").asBoolean(true), shared);
             } catch (IdgraphException unreadable) {
-                return true;
+                return new ForChecks(true, List.of());
             }
         });
+    }
+
+    private static List<String> textsOf(JsonNode array) {
+        return array.valueStream().map(JsonNode::asText).toList();
     }
 
     /** An outage must not change what is sent, so only a dry run goes on after one. */

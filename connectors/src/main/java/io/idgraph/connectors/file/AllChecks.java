@@ -3,6 +3,7 @@ package io.idgraph.connectors.file;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of one tenant's rows, which are the same for every format. */
@@ -18,12 +19,13 @@ public final class AllChecks implements FileCheck {
             Sightings sightings,
             LoginSample.@Nullable Known known,
             BooleanSupplier confirmsEmails,
+            Predicate<String> joinsPeople,
             boolean areIdsWhole,
             Runnable ifPartial) {
         this.confirmsEmails = confirmsEmails;
         this.ifPartial = ifPartial;
         checks.addAll(List.of(
-                new SharedValues(fields, sightings),
+                new SharedValues(fields, sightings, joinsPeople),
                 new StaffLogins(fields),
                 new Brands(tenant),
                 new PersonalNames(fields)));

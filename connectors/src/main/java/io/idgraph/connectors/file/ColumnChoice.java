@@ -41,7 +41,8 @@ public record ColumnChoice(
                             isOthers && !isNamed(name) ? null : type,
                             has(verbatim, name),
                             KnownColumns.namesTenant(name) && !has(ignored, name),
-                            KnownColumns.mayNameBrand(name) && !isNamed(name));
+                            KnownColumns.mayNameBrand(name) && !isNamed(name),
+                            DeletionMarks.in(name) != null && !isNamed(name));
                 })
                 .toList();
     }
@@ -56,11 +57,17 @@ public record ColumnChoice(
         if (type == null && only.isEmpty() && !has(ignored, name)) {
             type = asOwnType(name);
         }
-        return new Column(name, type, has(verbatim, name), false, false);
+        return new Column(name, type, has(verbatim, name));
+    }
+
+    /** Whether the user has said nothing about this type, which would join whoever shares a value. */
+    boolean isGuessed(Column type) {
+        return KnownColumns.isCustomType(type.type()) && !isNamed(type.name());
     }
 
     private static String asOwnType(String name) {
-        return name.toLowerCase(Locale.ROOT).replace(' ', '_');
+        return Objects.requireNonNullElse(
+                KnownColumns.vendorsTypeOf(name), name.toLowerCase(Locale.ROOT).replace(' ', '_'));
     }
 
     /** Whether a row with this cell may be the header. */

@@ -12,6 +12,11 @@ public interface Fields {
     /** Whether its name leaves open that the field holds devices' models, and not their IDs. */
     boolean mayHoldModels(String type);
 
+    /** Whether the type is read although it is neither well known nor named by the user. */
+    default boolean isGuessed(String type) {
+        return false;
+    }
+
     /** Whether options can leave a field out, or give it another type. */
     boolean areColumns();
 

@@ -26,8 +26,11 @@ public interface FileCheck {
                     check.look(row, person);
                 }
             }
-        } catch (BadFileException reportedLater) {
-            // The import will stop there too, and say why.
+        } catch (BadFileException fault) {
+            // At any other the import will stop too, and say why.
+            if (fault.spoilsAll()) {
+                throw fault;
+            }
         }
         return checks.stream().flatMap(check -> check.objections().stream()).toList();
     }

@@ -3,9 +3,11 @@ package io.idgraph.connectors.file;
 import io.idgraph.client.EventFormat;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,14 @@ public record Formats(
 
     @Override
     public @Nullable Rows rowsOf(ImportSource source, Part part) throws IOException {
+        for (Map.Entry<String, String> folder : part.partition().entrySet()) {
+            Predicate<String> isMark = DeletionMarks.in(folder.getKey());
+            if (isMark != null
+                    && isMark.test(folder.getValue())
+                    && ignored.stream().noneMatch(folder.getKey()::equalsIgnoreCase)) {
+                throw new BadFileException(DeletionMarks.problem(folder.getKey(), folder.getValue()));
+            }
+        }
         var routing = new Routing(place, targets, part.partition(), ignored);
         TableOptions options =
                 table.with(table.columns().inFolders(part.partition().keySet()));

@@ -64,14 +64,15 @@ public final class IdentifierTable implements Fields {
             if (ownColumns().anyMatch(name::equalsIgnoreCase)) {
                 String type =
                         name.equalsIgnoreCase(groupColumn) ? GROUP : name.equalsIgnoreCase(valueColumn) ? VALUE : null;
-                columns.add(new Column(name, type, column.isVerbatim(), false, false));
+                columns.add(new Column(name, type, column.isVerbatim()));
             } else {
                 columns.add(new Column(
                         name,
                         column.isTime() ? Column.TIME : null,
                         false,
                         column.namesTenant(),
-                        column.mayNameBrand()));
+                        column.mayNameBrand(),
+                        column.marksDeletion()));
             }
         }
         return columns;
@@ -153,6 +154,11 @@ public final class IdentifierTable implements Fields {
     @Override
     public boolean mayHoldModels(String type) {
         return questioned(type).anyMatch(KnownColumns::mayHoldModels);
+    }
+
+    @Override
+    public boolean isGuessed(String type) {
+        return questioned(type).anyMatch(choice::isGuessed);
     }
 
     @Override

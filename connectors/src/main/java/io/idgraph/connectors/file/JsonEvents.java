@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventJson;
 import io.idgraph.graph.identifier.ContactFields;
+import io.idgraph.graph.table.Fingerprint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -176,6 +177,10 @@ final class JsonEvents {
             }
             String repair = repairOf(value, repairs);
             String prefix = prefixOf(value, values);
+            // A node would link the rest, which the value may have kept out when the link first came.
+            if ("".equals(prefix) && value.text().startsWith(Fingerprint.PREFIX)) {
+                return new Row.Unusable(line, "erased", "the link names somebody who has been erased");
+            }
             if (prefix != null) {
                 identifiers.add(prefix.concat(Objects.requireNonNullElse(repair, value.text())));
             }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,16 @@ final class KnownColumns {
 
     private static final Map<String, String> TYPES = new HashMap<>();
 
+    private static final Map<String, String> VENDORS_TYPES = new HashMap<>();
+
+    /** As mParticle and others put a platform before the name of its devices' IDs. */
+    private static final Pattern PLATFORMS_DEVICE =
+            Pattern.compile("(ios|apple|android|google|roku|fire|amazon|microsoft|windows|huawei|mobile)"
+                    + "(advertising|advertiser|ad|publisher|device|vendor)(id|identifier)"
+                    + "|(ios|apple)idf[av]|android(uuid|aaid|gaid|adid)|deviceapplicationstamp");
+
     static {
+        new TreeSet<>(VendorTypes.ALL.keySet()).forEach(type -> VENDORS_TYPES.putIfAbsent(fold(type), type));
         LOGINS.forEach(name -> TYPES.put(name, "login"));
         NAMES_BY_TYPE.forEach((type, names) -> List.of(names.split(" ", -1)).forEach(name -> TYPES.put(name, type)));
     }
@@ -92,6 +102,20 @@ final class KnownColumns {
     /** Letter case and punctuation do not matter. */
     static @Nullable String typeOf(String name) {
         return TYPES.get(fold(name));
+    }
+
+    /** The type for a vendor's name of a browser or device, in any letter case and punctuation, or null. */
+    static @Nullable String vendorsTypeOf(String name) {
+        String lower = name.toLowerCase(Locale.ROOT);
+        if (VendorTypes.kindOf(lower) != null) {
+            return lower;
+        }
+        String type = VENDORS_TYPES.get(fold(name));
+        if (type == null) {
+            return PLATFORMS_DEVICE.matcher(fold(name)).matches() ? "device" : null;
+        }
+        // Nodes read Segment's ios.id and its like as devices.
+        return name.contains(".") && isDevice(type) ? "device" : type;
     }
 
     /** Whether the rules know nothing of this type, and so believe whatever its values join. */
@@ -228,7 +252,7 @@ final class KnownColumns {
     }
 
     /** A question mark or a # stays: "Email?" asks for consent, and holds no address. */
-    private static String fold(String name) {
+    static String fold(String name) {
         return PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
     }
 }

@@ -43,13 +43,33 @@ public record Part(String path, String name, Map<String, String> partition) {
         return List.copyOf(parts.values());
     }
 
-    private static List<Path> filesIn(Path folder) throws IOException {
-        for (String log : List.of("_delta_log", ".hoodie")) {
-            if (Files.isDirectory(folder.resolve(log))) {
+    /** Only such a table's log says which of its files and rows still count, and that may lie any number of folders up. */
+    void requireOutsideLoggedTables() throws IOException {
+        if (!Files.isRegularFile(Path.of(path))) {
+            return;
+        }
+        Path below = Path.of(path).toRealPath();
+        for (Path folder = below.getParent(); folder != null; below = folder, folder = folder.getParent()) {
+            if (Files.isDirectory(folder.resolve("_delta_log"))
+                    || Files.isDirectory(folder.resolve(".hoodie"))
+                    || (below.endsWith("data") && isIcebergs(folder.resolve("metadata")))) {
                 throw new IOException(
-                        folder + " is a Delta Lake or Hudi table, whose files also have deleted rows; export it first");
+                        folder
+                                + " is a Delta Lake, Hudi or Iceberg table, whose files also have deleted rows; export it first");
             }
         }
+    }
+
+    private static boolean isIcebergs(Path metadata) throws IOException {
+        if (!Files.isDirectory(metadata)) {
+            return false;
+        }
+        try (var versions = Files.newDirectoryStream(metadata, "*.metadata.json*")) {
+            return versions.iterator().hasNext();
+        }
+    }
+
+    private static List<Path> filesIn(Path folder) throws IOException {
         List<Path> files = new ArrayList<>();
         try (var entries = Files.newDirectoryStream(folder, entry -> !isNamed(entry, NOT_DATA))) {
             for (Path entry : entries) {

@@ -36,6 +36,9 @@ public final class PartRows implements Table, Closeable {
         for (Part part : Part.allOf(path)) {
             try {
                 sourceOf(part).check();
+                if (sourceOf(part).isParquet()) {
+                    part.requireOutsideLoggedTables();
+                }
                 Rows opened = format.rowsOf(sourceOf(part), part);
                 if (opened != null) {
                     opened.close();

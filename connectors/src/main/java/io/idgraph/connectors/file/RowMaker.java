@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the cells of a table's row into one link among them. */
@@ -18,6 +19,9 @@ final class RowMaker {
     private final List<Integer> tenantColumns = new ArrayList<>();
     private final @Nullable IdentifierTable identifierTable;
     private final int typeColumn;
+    private final List<Marks> deletionMarks = new ArrayList<>();
+
+    private record Marks(int column, Predicate<String> test) {}
 
     RowMaker(Header header, TableOptions options, Routing routing) {
         this.routing = routing;
@@ -30,6 +34,9 @@ final class RowMaker {
             if (names.get(i).equalsIgnoreCase(routing.place())) {
                 tenantColumns.add(i);
             }
+            if (columns.get(i).marksDeletion()) {
+                deletionMarks.add(new Marks(i, Objects.requireNonNull(DeletionMarks.in(names.get(i)))));
+            }
         }
         nameColumns = KnownColumns.firstAndLastName(names);
         typeColumn = identifierTable == null ? -1 : identifierTable.typeColumnIn(names);
@@ -37,7 +44,10 @@ final class RowMaker {
 
     /** Whether any row's cell in this column is looked at. */
     boolean reads(int column) {
-        return decidesEvents(column) || columns.get(column).mayNameBrand() || nameColumns.contains(column);
+        return decidesEvents(column)
+                || columns.get(column).mayNameBrand()
+                || columns.get(column).marksDeletion()
+                || nameColumns.contains(column);
     }
 
     /** The same, but not only by the checks. */
@@ -50,10 +60,17 @@ final class RowMaker {
 
     /** Null for a row that is to be skipped. Cells may be missing only under the last columns, if those have no name. */
     @Nullable
-    Row toRow(long line, List<String> cells) {
+    Row toRow(long line, List<String> cells) throws BadFileException {
         String givenType = typeColumn < 0 ? null : cells.get(typeColumn);
         if (identifierTable != null && givenType != null && identifierTable.ignores(givenType)) {
             return null;
+        }
+        for (Marks marks : deletionMarks) {
+            String cell = cells.get(marks.column);
+            if (marks.test.test(cell)) {
+                throw BadFileException.spoilingAll(
+                        line, DeletionMarks.problem(columns.get(marks.column).name(), cell));
+            }
         }
         List<String> tenants = new ArrayList<>(tenantColumns.size());
         for (int column : tenantColumns) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Finds the columns, such as a country, a plan or a device's model, whose values are shared by the rows of different people. */
@@ -23,10 +24,15 @@ final class SharedValues implements FileCheck {
     /** A household's tablet may have a short name too. */
     private static final int PEOPLE_PER_MODEL_MIN = 5;
 
+    /** The old system did not merge on a value that lies in two of its profiles. */
+    private static final int GROUPS_PER_GUESS_MIN = 2;
+
     /** A model and a kiosk cannot be told apart, and either joins its anonymous visitors. */
     private static final int COOKIES_PER_DEVICE_MIN = 20;
 
     private final Fields fields;
+    private final Predicate<String> joinsPeople;
+    private final Map<String, Boolean> isGuessed = new HashMap<>();
     private final Map<String, Boolean> isQuestioned = new HashMap<>();
     private final Map<String, Boolean> mayHoldModels = new HashMap<>();
 
@@ -36,8 +42,10 @@ final class SharedValues implements FileCheck {
     /** The first of each type. */
     private final Map<String, Crowd> crowds = new HashMap<>();
 
-    SharedValues(Fields fields, Sightings sightings) {
+    /** @param joinsPeople whether the tenant's policy lets a value of this type merge all who have it */
+    SharedValues(Fields fields, Sightings sightings, Predicate<String> joinsPeople) {
         this.fields = fields;
+        this.joinsPeople = joinsPeople;
         this.sightings = sightings;
         watcher = sightings.watch(
                 crowd -> crowds.merge(Person.typeOf(crowd.identifier()), crowd, BinaryOperator.minBy(FIRST_FIRST)));
@@ -86,12 +94,18 @@ final class SharedValues implements FileCheck {
         if (best != null) {
             int needed = isDevice
                     ? PEOPLE_PER_MODEL_MIN
-                    : best.of().evidence().neededAgainst(value.of().evidence());
+                    : isGuessed(value.type())
+                            ? GROUPS_PER_GUESS_MIN
+                            : best.of().evidence().neededAgainst(value.of().evidence());
             sightings.add(watcher, value, best, needed, row.line());
         }
         if (isDevice && cookie != null && !cookie.equals(best)) {
             sightings.add(watcher, value, cookie, COOKIES_PER_DEVICE_MIN, row.line());
         }
+    }
+
+    private boolean isGuessed(String type) {
+        return isGuessed.computeIfAbsent(type, _ -> fields.isGuessed(type) && joinsPeople.test(type));
     }
 
     /** The rules hold a second one until it is confirmed. */
@@ -110,13 +124,16 @@ final class SharedValues implements FileCheck {
                 .limit(LINES_SHOWN)
                 .map(rival -> Long.toString(rival.line()))
                 .collect(joining(", "));
-        return "%s does not identify people: \"%s\" is on lines %s%s, each with a different %s. %s"
+        return "%s does not identify people: \"%s\" is on lines %s%s, each with a different %s. %s%s"
                 .formatted(
                         fields.subject(value.type()),
                         value.value(),
                         lines,
                         rivals.size() > LINES_SHOWN ? " and more" : "",
                         IdentifierTable.shown(rivals.getFirst().personType()),
-                        fields.remedy(value.type(), '"'));
+                        fields.remedy(value.type(), '"'),
+                        isGuessed(value.type())
+                                ? " If it names devices, add --column '" + fields.nameOf(value.type()) + "=device'."
+                                : "");
     }
 }

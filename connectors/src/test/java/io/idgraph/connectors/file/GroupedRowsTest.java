@@ -260,6 +260,37 @@ class GroupedRowsTest {
         assertThat(objections).singleElement().asString().contains("rounded the IDs in \"id\"");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "android_advertising_id, device",
+        "ios_idfv, device",
+        "device_application_stamp, device",
+        "ios.id, device",
+        "android.push_token, device",
+        "ios_id, ios_id",
+        "domainUserid, domain_userid",
+        "GA-CID, ga_cid"
+    })
+    void aVendorsBrowserOrDeviceIsKnownInAnySpelling(String name, String type) throws IOException {
+        assertThat(read(List.of("g1,login,u", "g1," + name + ",d7", "g2," + name + ",d7")))
+                .contains("login:u " + type + ":d7");
+        assertThat(objections).isEmpty();
+    }
+
+    @Test
+    void aTypeThatNobodyNamedMustNotLieInTwoGroups() throws IOException {
+        List<String> rows = List.of("g1,login,u", "g1,group_id,acme", "g2,email,a@x.org", "g2,group_id,acme");
+        read(rows);
+        assertThat(objections).singleElement().asString().contains("\"acme\" is on lines 3, 5", "group_id=device");
+
+        read(rows.stream().map(row -> row.replace("group_id", "address_id")).toList());
+        assertThat(objections).as("the policy calls it weak").isEmpty();
+
+        choice = new ColumnChoice(Map.of("group_id", "group_id"), Set.of(), Set.of(), Set.of());
+        read(rows);
+        assertThat(objections).isEmpty();
+    }
+
     @Test
     void aTableThatBreaksOffGivesNoGroup() {
         assertThatThrownBy(() -> read(List.of("g1,login,u", "g1,login,\"v"))).isInstanceOf(BadFileException.class);
@@ -284,7 +315,16 @@ class GroupedRowsTest {
             layout.describeTypes();
             rows.rewind();
             objections = FileCheck.run(
-                    List.of(new AllChecks("shop", layout, sightings, null, () -> true, false, () -> {})), rows);
+                    List.of(new AllChecks(
+                            "shop",
+                            layout,
+                            sightings,
+                            null,
+                            () -> true,
+                            type -> !type.equals("address_id"),
+                            false,
+                            () -> {})),
+                    rows);
             for (Row row = groups.next(); row != null; row = groups.next()) {
                 links.add(
                         row instanceof Row.Link link

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.client.EventFormat;
+import io.idgraph.graph.table.Fingerprint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,16 @@ class JsonLinesTest {
                 .isInstanceOfSatisfying(
                         Row.Json.class,
                         row -> assertThat(new String(row.event(), UTF_8)).isEqualTo(event));
+    }
+
+    @Test
+    void refusesALogsLinkThatNamesSomebodyErased() throws IOException {
+        String line =
+                "{\"op\":\"link\",\"ts\":1,\"identifiers\":[\"%s\",\"cookie:c\"]}".formatted(new Fingerprint(1, 2));
+
+        assertThat(read(line.getBytes(UTF_8), EventFormat.NATIVE))
+                .isInstanceOfSatisfying(
+                        Row.Unusable.class, row -> assertThat(row.code()).isEqualTo("erased"));
     }
 
     private static Row read(byte[] file, EventFormat format) throws IOException {

@@ -314,7 +314,7 @@ class SameVerdictTest {
                 (ids, _) -> ids.stream().map(SameVerdictTest::profileOf).toList();
         return FileCheck.run(
                 List.of(new AllChecks(
-                        "shop", fields, new Sightings(), known, () -> true, false, () -> wasPartial = true)),
+                        "shop", fields, new Sightings(), known, () -> true, _ -> true, false, () -> wasPartial = true)),
                 rows);
     }
 

@@ -199,6 +199,7 @@ class SharedValuesTest {
         var everyColumn = Set.of(file.substring(0, file.indexOf('/')).split(","));
         var choice = new ColumnChoice(Map.of(), everyColumn, Set.of(), Set.of(accepted));
         var rows = new CsvRows(text, new TableOptions(null, choice, TableOptions.DEFAULT.times()), Targets.SHOP);
-        return FileCheck.run(List.of(new SharedValues(rows.header(), new Sightings(new ExternalSort(1 << 20)))), rows);
+        return FileCheck.run(
+                List.of(new SharedValues(rows.header(), new Sightings(new ExternalSort(1 << 20)), _ -> true)), rows);
     }
 }

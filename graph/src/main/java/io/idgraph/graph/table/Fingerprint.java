@@ -18,6 +18,8 @@ import java.util.HexFormat;
  * @param digest of SHA-256 under the tenant's seed. The fast hashes can be undone for short values
  */
 public record Fingerprint(long key, long digest) {
+    public static final String PREFIX = "#erased:";
+
     private static final int KEY_BYTES = Keys.BITS / Byte.SIZE;
     private static final byte[] ZERO = new Fingerprint(0, 0).asIdentifier().packed();
     private static final int KEY_AT = ZERO.length - KEY_BYTES - Long.BYTES;
@@ -57,7 +59,7 @@ public record Fingerprint(long key, long digest) {
 
     @Override
     public String toString() {
-        return "#erased:" + HexFormat.of().toHexDigits(key, 2 * KEY_BYTES)
+        return PREFIX + HexFormat.of().toHexDigits(key, 2 * KEY_BYTES)
                 + HexFormat.of().toHexDigits(digest);
     }
 
