@@ -17,9 +17,22 @@ public record Event(
         @Nullable Boolean confirmed,
         @Nullable String scope,
         @Nullable Boolean suppress,
-        @Nullable Boolean ifOnePerson) {
+        @Nullable Boolean ifOnePerson,
+        @Nullable Boolean unsure) {
     public Event {
         identifiers = List.copyOf(identifiers);
+    }
+
+    public Event(
+            String op,
+            @Nullable String id,
+            @Nullable Long ts,
+            List<String> identifiers,
+            @Nullable Boolean confirmed,
+            @Nullable String scope,
+            @Nullable Boolean suppress,
+            @Nullable Boolean ifOnePerson) {
+        this(op, id, ts, identifiers, confirmed, scope, suppress, ifOnePerson, null);
     }
 
     public Event(String op, @Nullable String id, @Nullable Long ts, List<String> identifiers) {
@@ -74,26 +87,31 @@ public record Event(
 
     /** This erasure, sparing the other members of the profiles. */
     public Event onlyNamed() {
-        return new Event(op, id, ts, identifiers, confirmed, "identifier", suppress, ifOnePerson);
+        return new Event(op, id, ts, identifiers, confirmed, "identifier", suppress, ifOnePerson, unsure);
     }
 
     /** This erasure, keeping its identifiers and the erased logins and emails out of all later links too. */
     public Event suppressing() {
-        return new Event(op, id, ts, identifiers, confirmed, scope, true, ifOnePerson);
+        return new Event(op, id, ts, identifiers, confirmed, scope, true, ifOnePerson, unsure);
     }
 
     /** This erasure, whatever the profiles hold. */
     public Event evenIfSeveralPeople() {
-        return new Event(op, id, ts, identifiers, confirmed, scope, suppress, false);
+        return new Event(op, id, ts, identifiers, confirmed, scope, suppress, false, unsure);
     }
 
     /** This event with another time. */
     public Event at(long millis) {
-        return new Event(op, id, millis, identifiers, confirmed, scope, suppress, ifOnePerson);
+        return new Event(op, id, millis, identifiers, confirmed, scope, suppress, ifOnePerson, unsure);
     }
 
     /** This link, vouching that its emails are the person's own, so that a second one is not held as unconfirmed. */
     public Event asConfirmed() {
-        return new Event(op, id, ts, identifiers, true, scope, suppress, ifOnePerson);
+        return new Event(op, id, ts, identifiers, true, scope, suppress, ifOnePerson, unsure);
+    }
+
+    /** This link, whose time may not be that of its pairs, so that it undoes no retraction. */
+    public Event asUnsure() {
+        return new Event(op, id, ts, identifiers, confirmed, scope, suppress, ifOnePerson, true);
     }
 }

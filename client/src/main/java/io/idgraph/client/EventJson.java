@@ -55,6 +55,9 @@ public final class EventJson {
         if (event.confirmed() != null) {
             json.append(",\"confirmed\":").append(event.confirmed().booleanValue());
         }
+        if (event.unsure() != null) {
+            json.append(",\"unsure\":").append(event.unsure().booleanValue());
+        }
         return json.append('}').toString().getBytes(ISO_8859_1);
     }
 

@@ -26,6 +26,11 @@ public final class Remains {
 
     /** Writes the shard's blocks, retractions and links as JSON Lines of events, and returns their number. */
     public long transferTo(Shard shard, Writer out) throws IOException {
+        return transferTo(shard, out, out);
+    }
+
+    /** The same with the links apart. Send those last, since an unlink acts whatever its time, and may detach an alias. */
+    public long transferTo(Shard shard, Writer blocksAndRetractions, Writer links) throws IOException {
         Request first = Request.get("remains", Integer.toString(shard.shard()));
         long events = 0;
         for (Request next = first; next != null; ) {
@@ -34,6 +39,7 @@ public final class Remains {
                 throw new IOException("the records on shard " + shard.shard() + " have changed meanwhile; start again");
             }
             for (JsonNode event : page.path("events")) {
+                Writer out = event.path("op").asText("link").equals("link") ? links : blocksAndRetractions;
                 out.append(event.toString()).append('\n');
                 events++;
             }

@@ -21,7 +21,8 @@ public record Request(String method, String target, byte[] body, Duration longPo
     private static final Pattern TENANT = Pattern.compile("/v1/tenants/([^/?]+)");
     private static final Pattern HISTORY = Pattern.compile("/v1/tenants/[^/?]+/(log|changes)(\\?.*)?");
     private static final Pattern EVENTS = Pattern.compile("/v1(/tenants/[^/?]+)?/events(\\?.*)?");
-    private static final Pattern POSTED_READ = Pattern.compile("/v1(/tenants/[^/?]+)?/(resolve|changes)(\\?.*)?");
+    private static final Pattern POSTED_READ =
+            Pattern.compile("/v1(/tenants/[^/?]+)?/(resolve|changes|retractions)(\\?.*)?");
     private static final Pattern SETTINGS = Pattern.compile("/v1/tenants/[^/?]+(/quota|/keys)?(\\?.*)?");
     private static final Pattern TIMEOUT = Pattern.compile("[?&]timeout=(\\d{1,6})(&|$)");
     private static final byte[] NO_FIELDS = {'{', '}'};

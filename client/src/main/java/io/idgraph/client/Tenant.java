@@ -2,6 +2,7 @@ package io.idgraph.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -297,6 +298,22 @@ public final class Tenant {
     public List<String> explain(String from, String to) {
         return call(Request.get("explain").with("from", from).with("to", to), Explanation.class)
                 .path();
+    }
+
+    /** The retracted pairs of up to 1,000 identifiers. It searches all of the tenant's, so name many at once. */
+    public List<Subject.Retraction> retractions(List<String> identifiers) {
+        record Page(
+                List<Subject.Retraction> retracted,
+                @Nullable String cursor) {}
+        Request first = Request.of("POST", "retractions").withJson(Map.of("identifiers", identifiers));
+        List<Subject.Retraction> all = new ArrayList<>();
+        String cursor = null;
+        do {
+            Page page = call(first.with("cursor", cursor), Page.class);
+            all.addAll(page.retracted);
+            cursor = page.cursor;
+        } while (cursor != null);
+        return all;
     }
 
     /** Answers an access request. Empty if nothing is kept on the identifier. {@link Event#erase} answers one for erasure. */

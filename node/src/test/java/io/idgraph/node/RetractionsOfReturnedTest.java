@@ -47,7 +47,7 @@ class RetractionsOfReturnedTest extends PurgeFixture {
 
     private List<List<Identifier>> retractionsIn(TenantEntry shop) {
         long position = fixture.describe(shop).position();
-        return cluster.call("n0", service -> service.retractions(shop, List.of(Identifier.of(LOGIN)), position))
+        return cluster.call("n0", service -> service.retractions(shop, List.of(Identifier.of(LOGIN)), 0, position))
                 .pairs();
     }
 }

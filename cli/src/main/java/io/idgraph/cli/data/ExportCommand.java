@@ -48,7 +48,7 @@ public final class ExportCommand extends TenantScoped {
             names = "--remains",
             paramLabel = "DIR",
             description =
-                    "For a tenant that cannot be recovered: write each shard's links, retractions and blocks to a file there.")
+                    "For a tenant that cannot be recovered: write each shard's links, retractions and blocks to files there.")
     private @Nullable Path remainsDirectory;
 
     @Override
@@ -81,13 +81,18 @@ public final class ExportCommand extends TenantScoped {
         Remains remains = tenant().remains();
         Files.createDirectories(directory);
         for (Remains.Shard shard : remains.shards()) {
-            Path file = directory.resolve("shard-" + shard.shard() + "-at-" + shard.position() + ".jsonl");
-            save(file, out -> {
-                var text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
-                long events = remains.transferTo(shard, text);
-                text.flush();
-                terminal.remark("Wrote " + events + " events to " + file + ".");
-            });
+            // A folder is imported in the order of its names, so every shard's retractions come before any link.
+            String name = "-shard-" + shard.shard() + "-at-" + shard.position() + ".jsonl";
+            save(
+                    directory.resolve("1-retractions" + name),
+                    first -> save(directory.resolve("2-links" + name), last -> {
+                        var retractions = new BufferedWriter(new OutputStreamWriter(first, UTF_8));
+                        var links = new BufferedWriter(new OutputStreamWriter(last, UTF_8));
+                        long events = remains.transferTo(shard, retractions, links);
+                        retractions.flush();
+                        links.flush();
+                        terminal.remark("Wrote " + events + " events to " + directory.resolve("*" + name) + ".");
+                    }));
         }
         if (remains.shards().isEmpty()) {
             terminal.remark("No shard has any records of the tenant.");

@@ -15,11 +15,13 @@ import io.idgraph.connectors.file.ColumnChoice;
 import io.idgraph.connectors.file.Fields;
 import io.idgraph.connectors.file.FileCheck;
 import io.idgraph.connectors.file.Formats;
+import io.idgraph.connectors.file.GroupLinks;
 import io.idgraph.connectors.file.GroupReport;
 import io.idgraph.connectors.file.GroupedRows;
 import io.idgraph.connectors.file.Header;
 import io.idgraph.connectors.file.IdentifierTable;
 import io.idgraph.connectors.file.Importer;
+import io.idgraph.connectors.file.LastRows;
 import io.idgraph.connectors.file.PartRows;
 import io.idgraph.connectors.file.Sightings;
 import io.idgraph.connectors.file.Table;
@@ -34,11 +36,13 @@ import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +66,7 @@ public final class ImportCommand implements Callable<Integer> {
     private static final int CHECK_BYTES_PER_ROW = 2_500;
 
     private static final String PARTIAL =
-            "The checks for staff, brands and rounded IDs judge a sample of so many identifiers, and can miss a fault that is in few rows.";
+            "The checks for staff and rounded IDs judge a sample of so many identifiers, and can miss a fault that is in few rows.";
 
     @Mixin
     private Terminal terminal = new Terminal();
@@ -171,9 +175,10 @@ public final class ImportCommand implements Callable<Integer> {
                 name -> tenants.target(tenantOf(name)),
                 ignored,
                 tenants::remarkOnce);
-        try (var rows = new PartRows(formats)) {
-            rows.include(file);
-            Header header = rows.header();
+        try (var parts = new PartRows(formats)) {
+            parts.include(file);
+            Header header = parts.header();
+            var rows = new LastRows(parts);
             if (header != null) {
                 header.describe(place).forEach(terminal::remark);
             }
@@ -183,34 +188,43 @@ public final class ImportCommand implements Callable<Integer> {
             if (layout != null) {
                 return importGroups(rows, layout, tenants);
             }
-            check(rows, header == null ? new Fields.InJson(accepted) : header, tenants);
-            return send(rows, header != null, tenants);
+            stopAt(check(rows, header == null ? new Fields.InJson(accepted) : header, tenants));
+            rows.judge(name -> tenants.destination(tenantOf(name)));
+            return send(List.of(rows), header != null, tenants);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
     }
 
-    private int importGroups(PartRows rows, IdentifierTable layout, ImportTenants tenants) throws IOException {
+    private int importGroups(LastRows rows, IdentifierTable layout, ImportTenants tenants) throws IOException {
         String aliasType = grouping.aliasType();
         if (tenant != null) {
             tenants.terms(tenant, aliasType); // A large table takes long to sort.
         }
-        try (var groups = new GroupedRows(name -> tenants.terms(tenantOf(name), aliasType), aliasType, confirmed)) {
+        try (var groups = new GroupedRows(name -> tenants.terms(tenantOf(name), aliasType), aliasType)) {
+            List<String> objections = new ArrayList<>(check(rows, layout, tenants));
+            rows.judge(name -> tenants.destination(tenantOf(name)));
             groups.include(new ImportProgress("Sorting", rows, terminal));
             terminal.remark(layout.describeTypes());
-            check(rows, layout, tenants);
+            Optional.ofNullable(layout.questionedGroupColumn())
+                    .map(groups::objectionsTo)
+                    .ifPresent(objections::addAll);
+            stopAt(objections);
             try (Writer out = grouping.openReport(file)) {
-                int exitCode = send(groups, true, tenants);
+                List<Table> links = GroupLinks.inStages(groups, name -> tenants.destination(tenantOf(name)), confirmed);
+                // What a tenant had must be read before any of the links is there.
+                groups.tenants().forEach(name -> tenants.prepareForGroups(tenantOf(name)));
+                int exitCode = send(links, true, tenants);
                 if (!dryRun) {
-                    report(groups, out, tenants.client());
+                    report(groups, links.getLast(), out, tenants.client());
                 }
                 return exitCode;
             }
         }
     }
 
-    private void report(GroupedRows groups, Writer out, IdgraphClient client) throws IOException {
-        var progress = new ImportProgress("Comparing", groups, terminal);
+    private void report(GroupedRows groups, Table links, Writer out, IdgraphClient client) throws IOException {
+        var progress = new ImportProgress("Comparing", links, terminal);
         var report = new GroupReport(groups, name -> client.tenant(tenantOf(name))::resolveAll, tenant == null, out);
         try {
             terminal.say(report.write(progress::showIfDue) + ImportReport.elapsed());
@@ -249,16 +263,18 @@ public final class ImportCommand implements Callable<Integer> {
         return Objects.requireNonNullElse(tenant, namedByRow);
     }
 
-    private void check(PartRows parts, Fields fields, ImportTenants tenants) throws IOException {
+    private List<String> check(Table parts, Fields fields, ImportTenants tenants) throws IOException {
         var rows = new ImportProgress("Checking", parts, terminal);
         rows.rewind();
-        List<String> objections;
         try (var sightings = new Sightings()) {
             long rowsKeptMax = Runtime.getRuntime().maxMemory() / CHECK_BYTES_PER_ROW;
-            objections = tenant != null
+            return tenant != null
                     ? FileCheck.run(checksFor(tenant, fields, sightings, tenants), rows)
                     : TenantChecks.run(name -> checksFor(name, fields, sightings, tenants), rows, rowsKeptMax);
         }
+    }
+
+    private void stopAt(List<String> objections) throws IOException {
         if (!objections.isEmpty()) {
             objections.forEach(terminal::remark);
             throw new IOException("nothing was imported, because the file would merge different people");
@@ -270,38 +286,44 @@ public final class ImportCommand implements Callable<Integer> {
                 name,
                 fields,
                 sightings,
-                newEmails ? null : tenants.known(name),
+                newEmails ? null : tenants.knownBefore(name),
                 () -> tenants.confirmsEmails(name),
                 type -> tenants.joinsPeople(name, type),
                 roundIds,
                 () -> tenants.remarkOnce(PARTIAL)));
     }
 
-    private int send(Table rows, boolean hasColumns, ImportTenants tenants) throws IOException {
+    private int send(List<Table> stages, boolean hasColumns, ImportTenants tenants) throws IOException {
         EventFormat eventFormat = hasColumns ? EventFormat.NATIVE : format;
         return dryRun
-                ? rehearse(new ImportProgress("Rehearsing", rows, terminal), eventFormat, tenants)
-                : load(new ImportProgress("Sending", rows, terminal), hasColumns, eventFormat, tenants.client());
+                ? rehearse(stages, eventFormat, tenants)
+                : load(stages, hasColumns, eventFormat, tenants.client());
     }
 
-    private int rehearse(Table rows, EventFormat eventFormat, ImportTenants tenants) throws IOException {
+    private int rehearse(List<Table> stages, EventFormat eventFormat, ImportTenants tenants) throws IOException {
         ImportReport report = new ImportReport(terminal);
-        new DryRun(name -> new Recipient(tenantOf(name), tenants.spelling(tenantOf(name))), eventFormat)
-                .run(rows, report);
+        var run = new DryRun(name -> new Recipient(tenantOf(name), tenants.spelling(tenantOf(name))), eventFormat);
+        for (Table rows : stages) {
+            run.run(new ImportProgress("Rehearsing", rows, terminal), report);
+        }
         return report.rehearsed() ? Exit.OK : Exit.REFUSED;
     }
 
-    private int load(Table rows, boolean hasColumns, EventFormat eventFormat, IdgraphClient client) throws IOException {
+    private int load(List<Table> stages, boolean hasColumns, EventFormat eventFormat, IdgraphClient client)
+            throws IOException {
         ImportReport report = new ImportReport(terminal);
+        List<Table> shown = stages.stream()
+                .<Table>map(rows -> new ImportProgress("Sending", rows, terminal))
+                .toList();
         try {
             if (tenant != null) {
                 try (var writer =
                         client.tenant(tenant).pinned().writer(eventFormat, EventWriter.DEFAULT_BUFFER_BYTES)) {
-                    Importer.of(writer, report).run(rows);
+                    Importer.of(writer, report).run(shown);
                 }
             } else {
                 try (var writer = client.writer(eventFormat, sharedBufferBytes())) {
-                    Importer.of(writer, report).run(rows);
+                    Importer.of(writer, report).run(shown);
                 }
             }
         } catch (IOException | IdgraphException e) {

@@ -5,15 +5,21 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.IdgraphException;
+import io.idgraph.client.Profile;
 import io.idgraph.client.Request;
+import io.idgraph.client.Subject;
 import io.idgraph.client.Tenant;
+import io.idgraph.connectors.file.Destination;
 import io.idgraph.connectors.file.GroupedRows;
-import io.idgraph.connectors.file.LoginSample;
+import io.idgraph.connectors.file.Known;
 import io.idgraph.connectors.file.Target;
 import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.Ranking;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,9 +39,19 @@ final class ImportTenants {
     /** Bounds the memory that a wrong column takes, where the key cannot list the tenants. */
     private static final int TENANTS_MAX = 200_000;
 
+    private static final Duration LONG_IMPORT = Duration.ofHours(6);
+
     /** A dry run of some files needs no cluster, so the client is made at its first use. */
     interface Connector {
         IdgraphClient connect() throws IOException;
+    }
+
+    /** A tenant as the import first found it. A dry run takes one that it cannot reach for absent. */
+    private enum Start {
+        FILLED,
+        EMPTY,
+        ABSENT,
+        UNREADABLE
     }
 
     private record ForChecks(boolean confirmsEmails, List<String> sharedTypes) {}
@@ -47,7 +63,7 @@ final class ImportTenants {
     private final Map<String, ForChecks> forChecks = new HashMap<>();
     private final Set<String> named = new HashSet<>();
     private final Set<String> remarked = ConcurrentHashMap.newKeySet();
-    private final Map<String, Boolean> hasIdentifiers = new ConcurrentHashMap<>();
+    private final Map<String, Start> starts = new ConcurrentHashMap<>();
     private @Nullable IdgraphClient client;
     private @Nullable Set<String> existing;
 
@@ -89,20 +105,79 @@ final class ImportTenants {
         return new Target(name, () -> spelling(name));
     }
 
-    /** It may be asked from any thread. */
-    LoginSample.Known known(String name) {
+    /** For the checks, which may ask it from any thread. */
+    Known knownBefore(String name) {
+        Destination tenant = destination(name);
         return (identifiers, withMembers) -> {
-            try {
-                Tenant tenant = client().tenant(name);
-                if (hasIdentifiers.computeIfAbsent(name, _ -> tenant.info().identifiers() > 0)) {
-                    return tenant.resolveAll(identifiers, withMembers);
-                }
-            } catch (IdgraphException e) {
-                goOnWithout(e, "The file's logins are not compared with the tenant's");
-                hasIdentifiers.put(name, false);
+            if (!tenant.isReadable()) {
+                remarkOnce("This key cannot read, so the file's logins are not compared with the tenant's.");
             }
-            return Collections.nCopies(identifiers.size(), Optional.empty());
+            return tenant.wasEmpty() ? none(identifiers) : tenant.resolveAll(identifiers, withMembers);
         };
+    }
+
+    void prepareForGroups(String name) {
+        if (!destination(name).isReadable()) {
+            remarkOnce("This key cannot read. So a group may join profiles that an unlink has parted, and no identifier"
+                    + " counts as seen later than its group's strongest.");
+        }
+    }
+
+    Destination destination(String name) {
+        return new Destination() {
+            @Override
+            public boolean isReadable() {
+                return startOf(name) != Start.UNREADABLE;
+            }
+
+            @Override
+            public boolean wasEmpty() {
+                return startOf(name) != Start.FILLED;
+            }
+
+            @Override
+            public List<Optional<Profile>> resolveAll(List<String> identifiers, boolean withMembers) {
+                Start start = startOf(name);
+                return start == Start.UNREADABLE || start == Start.ABSENT
+                        ? none(identifiers)
+                        : client().tenant(name).resolveAll(identifiers, withMembers);
+            }
+
+            @Override
+            public List<List<String>> retractedPairs(List<String> identifiers) {
+                try {
+                    return client().tenant(name).retractions(identifiers).stream()
+                            .map(Subject.Retraction::pair)
+                            .toList();
+                } catch (IdgraphException e) {
+                    if (!e.code().equals("not_found")) {
+                        throw e;
+                    }
+                    throw new UncheckedIOException(new IOException(
+                            "a group would merge profiles that an unlink may have parted, and only a node of 0.6.1 or later can"
+                                    + " tell. Import the table again once all are upgraded",
+                            e));
+                }
+            }
+        };
+    }
+
+    private Start startOf(String name) {
+        return starts.computeIfAbsent(name, _ -> {
+            try {
+                return client().tenant(name).info().identifiers() > 0 ? Start.FILLED : Start.EMPTY;
+            } catch (IdgraphException e) {
+                if (e.status() == 403) {
+                    return Start.UNREADABLE;
+                }
+                goOnWithout(e, "The file's logins are not compared with the tenant's");
+                return Start.ABSENT;
+            }
+        });
+    }
+
+    private static List<Optional<Profile>> none(List<String> identifiers) {
+        return Collections.nCopies(identifiers.size(), Optional.empty());
     }
 
     void remarkOnce(String remark) {
@@ -149,7 +224,28 @@ final class ImportTenants {
         Map<String, Integer> limits = new TreeMap<>(policy.isMissingNode() ? Policy.DEFAULT.limits() : Map.of());
         policy.path("limits").forEachEntry((type, most) -> limits.put(type, most.asInt()));
         int sizeMax = policy.path("max_profile_size").asInt(Policy.DEFAULT.maxProfileSize());
-        return new GroupedRows.Terms(spelling(name), limits, sizeMax, aliasTypes);
+        Ranking ranking = policy.isMissingNode()
+                ? Ranking.DEFAULT
+                : new Ranking(
+                        textsOf(policy.path("weak_types")),
+                        aliasTypes,
+                        policy.path("hashed_emails").asBoolean());
+        return new GroupedRows.Terms(spelling(name), limits, sizeMax, ranking, cutOffsOf(policy));
+    }
+
+    /** A horizon follows the clock, also during a long import, and stays once its type no longer expires. */
+    private static Map<String, Long> cutOffsOf(JsonNode tenant) {
+        Map<String, Long> cutOffs = new HashMap<>();
+        tenant.path("horizons").forEachEntry((type, horizon) -> cutOffs.put(type, horizon.asLong() + 1));
+        tenant.path("expire_after_days")
+                .forEachEntry((type, days) -> cutOffs.merge(
+                        type,
+                        Instant.now()
+                                .minus(Duration.ofDays(days.asLong()))
+                                .plus(LONG_IMPORT)
+                                .toEpochMilli(),
+                        Math::max));
+        return cutOffs;
     }
 
     boolean confirmsEmails(String name) {

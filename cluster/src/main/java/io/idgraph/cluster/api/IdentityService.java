@@ -159,8 +159,9 @@ public interface IdentityService {
     /** The most recent, newest first. */
     CompletableFuture<List<Refusal>> refusals(TenantEntry tenant);
 
-    /** As many of their retracted pairs as a short search finds. Since level 2. */
-    CompletableFuture<RetractionPage> retractions(TenantEntry tenant, List<Identifier> ends, long atLeast);
+    /** As many of their retracted pairs as a short search finds, from 0 or a page's next key. Since level 2. */
+    CompletableFuture<RetractionPage> retractions(
+            TenantEntry tenant, List<Identifier> ends, long fromKey, long atLeast);
 
     /** Every profile at one prefix. It holds memory on other nodes until it is closed or has lain idle. */
     interface Export {

@@ -408,10 +408,11 @@ public final class Gateway {
         }
 
         @Override
-        public CompletableFuture<RetractionPage> retractions(TenantEntry tenant, List<Identifier> ends, long atLeast) {
+        public CompletableFuture<RetractionPage> retractions(
+                TenantEntry tenant, List<Identifier> ends, long fromKey, long atLeast) {
             long until = loop.millis() + Math.min(RetractionWalk.MILLIS_MAX, (deadline() - loop.millis()) / 2);
             return new RetractionWalk(loop, until, key -> read(tenant, Query.retractions(ends, key), atLeast))
-                    .after(RetractionPage.START);
+                    .after(new RetractionPage(List.of(), fromKey));
         }
 
         /** A deletion wakes its tenant's followers. They hear that it is gone, unless its name has a successor. */

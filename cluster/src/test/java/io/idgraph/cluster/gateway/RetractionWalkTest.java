@@ -29,6 +29,6 @@ class RetractionWalkTest {
                 loop,
                 loop.millis() + RetractionWalk.MILLIS_MAX,
                 key -> Futures.sleep(loop, 1).thenApply(_ -> new RetractionPage(List.of(), key + Keys.END / pages)));
-        return world.await(walk.after(RetractionPage.START), 60_000);
+        return world.await(walk.after(new RetractionPage(List.of(), 0)), 60_000);
     }
 }

@@ -17,7 +17,7 @@ public final class AllChecks implements FileCheck {
             String tenant,
             Fields fields,
             Sightings sightings,
-            LoginSample.@Nullable Known known,
+            @Nullable Known known,
             BooleanSupplier confirmsEmails,
             Predicate<String> joinsPeople,
             boolean areIdsWhole,
@@ -27,8 +27,8 @@ public final class AllChecks implements FileCheck {
         checks.addAll(List.of(
                 new SharedValues(fields, sightings, joinsPeople),
                 new StaffLogins(fields),
-                new Brands(tenant),
-                new PersonalNames(fields)));
+                new Brands(tenant, fields, sightings),
+                new PersonalNames(fields, sightings)));
         if (known != null) {
             checks.add(new LoginSample(fields, known));
         }

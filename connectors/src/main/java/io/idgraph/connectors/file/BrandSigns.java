@@ -1,17 +1,18 @@
 package io.idgraph.connectors.file;
 
 import io.idgraph.connectors.file.Person.LinkedId;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.LongBinaryOperator;
-import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
 
 /** For one column and one type of ID: whether most IDs that are under two of the column's values are two people. */
 final class BrandSigns {
@@ -20,64 +21,83 @@ final class BrandSigns {
 
     private static final int IDS_PER_CLASH_MAX = 10;
 
-    /** A row of an ID. Rows that say the same have the same rank. */
-    record Sighting(long rank, Map<String, String> brands, List<LinkedId> others, boolean isConfirmed, long line) {
-        static Sighting of(Row row, List<LinkedId> others) {
-            long rank =
-                    Distinct.mix(Person.hashOf(others) + 2L * row.brands().hashCode() + (row.claimsContacts() ? 1 : 0));
-            return new Sighting(rank, Map.copyOf(row.brands()), others, row.claimsContacts(), row.line());
+    /** A column with more values, or pairs of them, is judged by those that come first in the order of the IDs' hashes. */
+    private static final int VALUES_MAX = 20_000;
+
+    /**
+     * A row of an ID. Rows that say the same have the same rank.
+     *
+     * @param others the hashes of what else tells whose row it is
+     */
+    record Sighting(
+            long rank,
+            Map<String, String> brands,
+            String othersType,
+            List<Long> others,
+            boolean isConfirmed,
+            long line) {
+        static void write(Row row, List<LinkedId> others, ByteWriter out) {
+            out.i64(Distinct.mix(
+                    Person.hashOf(others) + 2L * row.brands().hashCode() + (row.claimsContacts() ? 1 : 0)));
+            out.varint(row.brands().size());
+            row.brands().forEach((column, brand) -> out.string(column).string(brand));
+            out.string(others.getFirst().type()).list(others, (other, item) -> item.i64(other.hash()));
+            out.bool(row.claimsContacts()).varint(row.line());
+        }
+
+        static Sighting read(ByteReader in) {
+            long rank = in.i64();
+            Map<String, String> brands = new HashMap<>(4);
+            for (int left = in.smallVarint(); left > 0; left--) {
+                brands.put(in.string(), in.string());
+            }
+            return new Sighting(rank, brands, in.string(), in.list(ByteReader::i64), in.bool(), in.varint());
         }
 
         /** An email says nothing against a phone. */
         boolean canContradict(Sighting other) {
-            return others.getFirst().type().equals(other.others.getFirst().type());
+            return othersType.equals(other.othersType);
+        }
+    }
+
+    /** The one that a reader finds first. */
+    private record Example(long line, String text) {
+        Example orEarlier(Example other) {
+            return other.line < line ? other : this;
         }
     }
 
     private record Pair(String one, String other) {}
 
-    private record Clashes(int count, String example) {}
+    private record Clashes(int count, Example example) {}
 
     private final String column;
     private final boolean usuallyNamesBrand;
-    private final Map<Pair, Clashes> confirmedClashes = new LinkedHashMap<>();
+    private final Map<Pair, Clashes> confirmedClashes = new HashMap<>();
     private final Map<Pair, Integer> agreements = new HashMap<>();
-    private int clashing;
-    private int agreeing;
-    private String example = "";
 
-    private BrandSigns(String column) {
+    /** How many IDs each value has. */
+    private final Map<String, Long> sizes = new HashMap<>();
+
+    private long ids;
+    private long clashing;
+    private long agreeing;
+    private Example example = new Example(Long.MAX_VALUE, "");
+
+    BrandSigns(String column) {
         this.column = column;
         usuallyNamesBrand = KnownColumns.usuallyNamesBrand(column);
     }
 
-    /** An example for each column that divides the IDs. */
-    static Map<String, String> byColumn(Map<String, List<Sighting>> sightings) {
-        Map<String, String> examples = new HashMap<>();
-        sightings.entrySet().stream()
-                .collect(Collectors.groupingBy(id -> Person.typeOf(id.getKey())))
-                .forEach((_, ofType) -> {
-                    Map<String, BrandSigns> columns = new HashMap<>();
-                    ofType.stream()
-                            .filter(id -> id.getValue().size() > 1)
-                            .sorted(Comparator.comparingLong(id -> id.getValue().stream()
-                                    .mapToLong(Sighting::line)
-                                    .min()
-                                    .orElseThrow()))
-                            .forEach(id -> id.getValue().stream()
-                                    .flatMap(row -> row.brands().keySet().stream())
-                                    .distinct()
-                                    .forEach(name -> columns.computeIfAbsent(name, BrandSigns::new)
-                                            .add(id.getKey(), id.getValue())));
-                    List<List<Sighting>> ids =
-                            ofType.stream().map(Map.Entry::getValue).toList();
-                    columns.forEach(
-                            (name, signs) -> signs.example(ids).ifPresent(it -> examples.putIfAbsent(name, it)));
-                });
-        return examples;
-    }
-
-    private void add(String id, List<Sighting> rows) {
+    /** Takes each ID that has a value in the column. */
+    void add(String id, List<Sighting> rows) {
+        ids++;
+        if (rows.size() == 1) {
+            merge(sizes, brandOf(rows.getFirst()), 1L, Long::sum);
+            return;
+        }
+        rows.stream().map(this::brandOf).distinct().forEach(brand -> merge(sizes, brand, 1L, Long::sum));
+        long line = rows.stream().mapToLong(Sighting::line).min().orElseThrow();
         Set<Pair> agreed = new HashSet<>();
         Map<Pair, String> clashed = new HashMap<>();
         Set<Pair> confirmed = new HashSet<>();
@@ -97,50 +117,55 @@ final class BrandSigns {
                 }
             }
         }
-        agreed.forEach(pair -> agreements.merge(pair, 1, Integer::sum));
+        agreed.forEach(pair -> merge(agreements, pair, 1, Integer::sum));
         clashed.forEach((pair, text) -> {
-            if (confirmed.contains(pair) && !agreed.contains(pair)) {
-                confirmedClashes.merge(
-                        pair, new Clashes(1, text), (first, _) -> new Clashes(first.count() + 1, first.example()));
+            // Once agreements go uncounted, a clash could not be weighed against them.
+            if (confirmed.contains(pair) && !agreed.contains(pair) && agreements.size() < VALUES_MAX) {
+                merge(
+                        confirmedClashes,
+                        pair,
+                        new Clashes(1, new Example(line, text)),
+                        (all, one) -> new Clashes(all.count + 1, all.example.orEarlier(one.example)));
             }
         });
         clashed.keySet().removeIf(pair -> pair.one().isEmpty());
         if (agreed.stream().anyMatch(pair -> !pair.one().isEmpty())) {
             agreeing++;
-        } else if (!clashed.isEmpty() && clashing++ == 0) {
-            example = Collections.min(clashed.values());
+        } else if (!clashed.isEmpty()) {
+            clashing++;
+            example = example.orEarlier(new Example(line, Collections.min(clashed.values())));
         }
     }
 
-    private Optional<String> example(List<List<Sighting>> ids) {
+    /** Empty unless the column divides the IDs, of which the file has this many. */
+    Optional<String> example(long allIds) {
         if (usuallyNamesBrand && clashing > agreeing) {
-            return Optional.of(example);
+            return Optional.of(example.text);
         }
-        confirmedClashes
-                .entrySet()
-                .removeIf(pair ->
-                        pair.getValue().count() < Math.max(CLASHES_MIN, agreements.getOrDefault(pair.getKey(), 0) + 1));
-        if (confirmedClashes.isEmpty()) {
-            return Optional.empty();
-        }
-        Map<String, Long> sizes = ids.stream()
-                .flatMap(rows -> rows.stream().map(this::brandOf).distinct())
-                .collect(Collectors.groupingBy(brand -> brand, Collectors.counting()));
+        ToLongFunction<String> sizeOf = brand -> sizes.getOrDefault(brand, 0L) + (brand.isEmpty() ? allIds - ids : 0);
         LongBinaryOperator measure = KnownColumns.namesOnlyOrigin(column) ? Math::max : Math::min;
         return confirmedClashes.entrySet().stream()
-                .filter(pair -> (long) IDS_PER_CLASH_MAX * pair.getValue().count()
+                .filter(pair ->
+                        pair.getValue().count >= Math.max(CLASHES_MIN, agreements.getOrDefault(pair.getKey(), 0) + 1))
+                .filter(pair -> (long) IDS_PER_CLASH_MAX * pair.getValue().count
                         >= measure.applyAsLong(
-                                sizes.getOrDefault(pair.getKey().one(), 0L),
-                                sizes.getOrDefault(pair.getKey().other(), 0L)))
-                .map(pair -> pair.getValue().example())
-                .findFirst();
+                                sizeOf.applyAsLong(pair.getKey().one), sizeOf.applyAsLong(pair.getKey().other)))
+                .map(pair -> pair.getValue().example)
+                .reduce(Example::orEarlier)
+                .map(Example::text);
+    }
+
+    private static <K, V> void merge(Map<K, V> counts, K key, V value, BinaryOperator<V> sum) {
+        if (counts.size() < VALUES_MAX || counts.containsKey(key)) {
+            counts.merge(key, value, sum);
+        }
     }
 
     private String describe(String id, Sighting one, Sighting other) {
         return "%s has one %s under \"%s\", and on line %d another under \"%s\""
                 .formatted(
                         id.replace(IdentifierTable.GROUP + ':', "the group "),
-                        one.others().getFirst().sort(),
+                        IdType.of(one.othersType).sort(),
                         brandOf(one),
                         other.line(),
                         brandOf(other));

@@ -2,6 +2,7 @@ package io.idgraph.connectors.file;
 
 import io.idgraph.connectors.file.BrandSigns.Sighting;
 import io.idgraph.connectors.file.Person.LinkedId;
+import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,14 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a file that holds the customers of several businesses. A column such as {@code store_id} is as often one
  * business's branch, so only its values can tell: they name the tenant among others, or one ID is two people.
  */
-final class Brands implements FileCheck {
-    private static final int SAMPLE_MAX = 50_000;
+final class Brands implements FileCheck, Sightings.Watcher {
+    private static final int COLUMNS_MAX = 1_000;
     private static final int SIGHTINGS_PER_ID_MAX = 8;
 
     /** In Segment's events it is a product's, and a shop may sell its own label among others. */
@@ -26,13 +26,22 @@ final class Brands implements FileCheck {
     private final Set<String> namingTenant = new HashSet<>();
     private final Map<String, String> otherNames = new HashMap<>();
 
-    private final Sample<List<Sighting>> even = new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1));
+    private final boolean hasColumns;
+    private final Sightings sightings;
+    private final int watcher;
+    private final Map<String, List<Sighting>> seen = new HashMap<>(2);
+    private final Map<String, OfType> byType = new TreeMap<>();
 
-    /** A small business may have no customer in an even sample, but it counts from where the large one began. */
-    private final Sample<List<Sighting>> lowest = new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1));
+    private static final class OfType {
+        final Map<String, BrandSigns> byColumn = new HashMap<>();
+        long ids;
+    }
 
-    Brands(String tenant) {
+    Brands(String tenant, Fields fields, Sightings sightings) {
         this.tenant = tenant;
+        this.sightings = sightings;
+        hasColumns = fields.mayNameBrands();
+        watcher = sightings.watch(this);
     }
 
     @Override
@@ -40,41 +49,67 @@ final class Brands implements FileCheck {
         row.brands().forEach((column, brand) -> {
             if (brand.equalsIgnoreCase(tenant)) {
                 namingTenant.add(column);
-            } else if (otherNames.size() < SAMPLE_MAX) {
+            } else if (otherNames.size() < COLUMNS_MAX) {
                 otherNames.put(column, brand);
             }
         });
+        if (!hasColumns && row.brands().isEmpty()) {
+            return;
+        }
         for (LinkedId id : person.ids()) {
             List<LinkedId> others = id.isIssued() ? person.besides(id) : List.of();
             if (!others.isEmpty()) {
-                note(even.of(id.text(), id.hash()), row, others);
-                note(lowest.of(id.text(), Sample.byNumber(id)), row, others);
-            }
-        }
-    }
-
-    private static void note(@Nullable List<Sighting> seen, Row row, List<LinkedId> others) {
-        if (seen == null) {
-            return;
-        }
-        var sighting = Sighting.of(row, others);
-        int place = 0;
-        while (place < seen.size() && seen.get(place).rank() < sighting.rank()) {
-            place++;
-        }
-        if (place == seen.size() || seen.get(place).rank() != sighting.rank()) {
-            seen.add(place, sighting);
-            if (seen.size() > SIGHTINGS_PER_ID_MAX) {
-                seen.removeLast();
+                sightings.add(watcher, id, out -> Sighting.write(row, others, out));
             }
         }
     }
 
     @Override
+    public boolean countsLone() {
+        return !otherNames.isEmpty() || !namingTenant.isEmpty();
+    }
+
+    /** Keeps those of the lowest ranks, so that the order of the rows changes nothing. */
+    @Override
+    public void note(String id, ByteReader in) {
+        List<Sighting> rows = seen.computeIfAbsent(id, _ -> new ArrayList<>(2));
+        var sighting = Sighting.read(in);
+        int place = 0;
+        while (place < rows.size() && rows.get(place).rank() < sighting.rank()) {
+            place++;
+        }
+        if (place == rows.size() || rows.get(place).rank() != sighting.rank()) {
+            rows.add(place, sighting);
+            if (rows.size() > SIGHTINGS_PER_ID_MAX) {
+                rows.removeLast();
+            }
+        }
+    }
+
+    @Override
+    public void settle() {
+        seen.forEach((id, rows) -> {
+            OfType type = byType.computeIfAbsent(Person.typeOf(id), _ -> new OfType());
+            type.ids++;
+            Set<String> columns = new HashSet<>();
+            rows.forEach(row -> columns.addAll(row.brands().keySet()));
+            for (String column : columns) {
+                if (type.byColumn.size() < COLUMNS_MAX || type.byColumn.containsKey(column)) {
+                    type.byColumn.computeIfAbsent(column, BrandSigns::new).add(id, rows);
+                }
+            }
+        });
+        seen.clear();
+    }
+
+    @Override
     public List<String> objections() {
-        Map<String, List<Sighting>> all = even.kept();
-        all.putAll(lowest.kept());
-        Map<String, String> signs = new TreeMap<>(BrandSigns.byColumn(all));
+        sightings.count();
+        Map<String, String> signs = new TreeMap<>();
+        for (OfType type : byType.values()) {
+            type.byColumn.forEach(
+                    (column, seenUnder) -> seenUnder.example(type.ids).ifPresent(it -> signs.putIfAbsent(column, it)));
+        }
         otherNames.forEach((column, other) -> {
             if (namingTenant.contains(column)
                     && KnownColumns.usuallyNamesBrand(column)
@@ -87,10 +122,5 @@ final class Brands implements FileCheck {
                                 + " a tenant of its own, or add --ignore '%1$s' if they share their customers.")
                         .formatted(sign.getKey(), sign.getValue()))
                 .toList();
-    }
-
-    @Override
-    public boolean isPartial() {
-        return !otherNames.isEmpty() && even.isPartial();
     }
 }

@@ -24,7 +24,7 @@ final class CatchAllNames {
     /** A name that changes this often between letters and digits, or to a capital, was made by a machine. */
     private static final int CHANGES_OF_RANDOM = 4;
 
-    private static final Pattern ADDRESS_OR_CODED_NUMBER = Pattern.compile(".+@.+\\..+|\\p{L}{2}[-_]?\\d+");
+    private static final Pattern CODED_NUMBER = Pattern.compile("\\p{L}{2}[-_]?\\d+");
 
     private static final String HOLDER = "(?:profile|person|people|user|customer|visitor|contact|identity|identities"
             + "|identifier|id|group|cluster|bucket|record|traffic|cookie|device)s?";
@@ -118,6 +118,10 @@ final class CatchAllNames {
 
     /** A table may have only a few IDs of some kind, such as UUIDs among numbers, or those of a small country. */
     private static boolean isOtherKindOfId(String name) {
+        return isAddressOrRandom(name) || CODED_NUMBER.matcher(name).matches();
+    }
+
+    static boolean isAddressOrRandom(String name) {
         int changes = 0;
         for (int i = 1; i < name.length(); i++) {
             char before = name.charAt(i - 1);
@@ -128,8 +132,7 @@ final class CatchAllNames {
                 changes++;
             }
         }
-        return changes >= CHANGES_OF_RANDOM
-                || ADDRESS_OR_CODED_NUMBER.matcher(name).matches();
+        return changes >= CHANGES_OF_RANDOM || (name.indexOf('@') > 0 && name.lastIndexOf('.') > name.indexOf('@'));
     }
 
     /** The first two characters spare most IDs the pattern. */
@@ -147,7 +150,7 @@ final class CatchAllNames {
         }
     }
 
-    private static boolean hasDigit(String name) {
+    static boolean hasDigit(String name) {
         for (int i = 0; i < name.length(); i++) {
             if (SpreadsheetCells.isDigit(name, i)) {
                 return true;

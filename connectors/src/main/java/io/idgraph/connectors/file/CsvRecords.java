@@ -62,9 +62,9 @@ final class CsvRecords {
         return cells.lineBreaks > 0;
     }
 
-    /** Whether the text has ended in the last row, without a line break. */
+    /** Whether the text has ended in the last row's last cell, without a line break or a closing quote. */
     boolean endsWithin() {
-        return ending.isReached && ending.last != '\n' && ending.last != '\r';
+        return ending.isReached && ending.last != '\n' && ending.last != '\r' && ending.last != '"';
     }
 
     /** The parser asks for more text only once it has used all that it has. */

@@ -61,9 +61,22 @@ public final class CsvRows implements HeadedRows {
                     line, "this header differs from the first; import the rest as a file of its own");
         }
         String problem = shape.problemWith(cells, records.spansLines() ? padded : null);
-        if (problem == null && cutEnd.isAt(records.endsWithin(), cells)) {
-            problem = CutEnd.PROBLEM;
+        if (problem != null) {
+            return new Row.Unusable(line, problem);
         }
-        return problem == null ? maker.toRow(line, cells) : new Row.Unusable(line, problem);
+        boolean isShort = cutEnd.isAt(records.endsWithin(), cells);
+        Row row = maker.toRow(line, cells);
+        if (!(row instanceof Row.Link link) || !records.endsWithin() || !endsInIdentifier(cells)) {
+            return row;
+        }
+        return isShort
+                ? LastRows.heldBack(link, CutEnd.PROBLEM)
+                : new Row.Link(line, link.tenant(), link.event(), link.brands(), link.fullName(), true);
+    }
+
+    private boolean endsInIdentifier(List<String> cells) {
+        Column last =
+                header.columns().get(Math.min(cells.size(), header.columns().size()) - 1);
+        return last.type() != null && !last.isTime() && !SpreadsheetCells.isMissing(cells.getLast());
     }
 }

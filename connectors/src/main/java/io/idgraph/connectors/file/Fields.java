@@ -17,6 +17,11 @@ public interface Fields {
         return false;
     }
 
+    /** False if no field can give a row {@link Row#brands}. Its folders still may. */
+    default boolean mayNameBrands() {
+        return true;
+    }
+
     /** Whether options can leave a field out, or give it another type. */
     boolean areColumns();
 

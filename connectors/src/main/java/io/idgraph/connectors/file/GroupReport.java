@@ -8,22 +8,18 @@ import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /**
  * Tells what has become of each old profile, by looking up all its identifiers after the import. The results of its links
  * would not do: a later group may meet it, and a second import changes nothing.
  */
 public final class GroupReport {
-    private static final int LOOKUPS_PER_CALL = 1_000;
-
     /** The first that applies. */
     enum Outcome {
         LEFT_OUT,
@@ -38,14 +34,13 @@ public final class GroupReport {
     private record Place(String tenant, String profileId) {}
 
     private final GroupedRows groups;
-    private final Function<String, LoginSample.Known> tenants;
+    private final Function<String, Known> tenants;
     private final boolean namesTenants;
     private final CsvWriter csv;
     private final long[] counts = new long[Outcome.values().length];
 
     /** @param tenants by {@link Row#tenant} */
-    public GroupReport(
-            GroupedRows groups, Function<String, LoginSample.Known> tenants, boolean namesTenants, Writer out) {
+    public GroupReport(GroupedRows groups, Function<String, Known> tenants, boolean namesTenants, Writer out) {
         this.groups = groups;
         this.tenants = tenants;
         this.namesTenants = namesTenants;
@@ -57,25 +52,10 @@ public final class GroupReport {
         writeLine("tenant", "old_profile", "outcome", "profile_id", "detail");
         try (var byProfile = new ExternalSort()) {
             groups.rewind();
-            List<OldProfile> batch = new ArrayList<>();
-            List<String> identifiers = new ArrayList<>();
-            for (OldProfile group = groups.nextGroup(); group != null; group = groups.nextGroup()) {
-                Row.Unusable refusal = group.refusal();
-                if (refusal != null) {
-                    note(Outcome.LEFT_OUT, new Arrived(group.tenant, "", group.name, ""), refusal.reason());
-                    continue;
-                }
-                List<String> own = identifiersOf(group);
-                if (!batch.isEmpty()
-                        && (identifiers.size() + own.size() > LOOKUPS_PER_CALL
-                                || !batch.getFirst().tenant.equals(group.tenant))) {
-                    lookUp(batch, identifiers, byProfile);
-                    afterEachCall.run();
-                }
-                batch.add(group);
-                identifiers.addAll(own);
+            for (List<OldProfile> some; !(some = groups.nextGroups(Known.LOOKUPS_PER_CALL * 9 / 10)).isEmpty(); ) {
+                lookUp(some, byProfile);
+                afterEachCall.run();
             }
-            lookUp(batch, identifiers, byProfile);
             compare(byProfile.read());
         }
         csv.flush();
@@ -88,23 +68,20 @@ public final class GroupReport {
                 counts[Outcome.LEFT_OUT.ordinal()]);
     }
 
-    private List<String> identifiersOf(OldProfile group) {
-        List<String> texts = new ArrayList<>();
-        group.members().forEach(member -> texts.add(member.text()));
-        Optional.ofNullable(groups.aliasOf(group)).ifPresent(texts::add);
-        return texts;
-    }
-
-    /** Empties both lists. */
-    private void lookUp(List<OldProfile> batch, List<String> identifiers, ExternalSort byProfile) {
-        List<Optional<Profile>> found = new ArrayList<>();
-        for (List<String> some : identifiers.stream()
-                .gather(Gatherers.windowFixed(LOOKUPS_PER_CALL))
-                .toList()) {
-            found.addAll(tenants.apply(batch.getFirst().tenant).resolveAll(some, false));
+    private void lookUp(List<OldProfile> some, ExternalSort byProfile) {
+        List<OldProfile> sent = new ArrayList<>();
+        List<String> identifiers = new ArrayList<>();
+        for (OldProfile group : some) {
+            Row.Unusable refusal = group.refusal();
+            if (refusal == null) {
+                sent.add(group);
+                identifiers.addAll(groups.identifiersOf(group));
+            } else {
+                note(Outcome.LEFT_OUT, new Arrived(group.tenant, "", group.name, ""), refusal.reason());
+            }
         }
-        Iterator<Optional<Profile>> profiles = found.iterator();
-        for (OldProfile group : batch) {
+        Map<String, Profile> profiles = tenants.apply(some.getFirst().tenant).profilesOf(identifiers, false);
+        for (OldProfile group : sent) {
             Arrived arrived = judge(group, profiles);
             if (arrived.profileId.isEmpty()) {
                 note(Outcome.LEFT_OUT, arrived, "its identifiers are erased, suppressed or expired");
@@ -117,20 +94,25 @@ public final class GroupReport {
                 byProfile.add(Distinct.hash(arrived.tenant + ' ' + arrived.profileId), record);
             }
         }
-        batch.clear();
-        identifiers.clear();
     }
 
     /** Its profile is that of its strongest identifier that the tenant has. */
-    private Arrived judge(OldProfile group, Iterator<Optional<Profile>> profiles) {
+    private Arrived judge(OldProfile group, Map<String, Profile> profiles) {
         String own = "";
         String example = "";
         int apart = 0;
-        for (String identifier : identifiersOf(group)) {
-            String id = profiles.next().map(Profile::profileId).orElse("");
+        for (String identifier : groups.identifiersOf(group)) {
+            String id = Optional.ofNullable(profiles.get(identifier))
+                    .map(Profile::profileId)
+                    .orElse("");
             own = own.isEmpty() ? id : own;
             if ((id.isEmpty() || !id.equals(own)) && apart++ == 0) {
                 example = identifier + (id.isEmpty() ? " is erased, suppressed or expired" : " is in " + id);
+            }
+        }
+        for (OldProfile.Member lost : group.lost()) {
+            if (apart++ == 0) {
+                example = (lost.part().isEmpty() ? "" : lost.part() + ", ") + "line " + lost.line() + " was refused";
             }
         }
         return new Arrived(

@@ -3,71 +3,79 @@ package io.idgraph.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.connectors.file.OldProfile.Member;
-import io.idgraph.connectors.file.OldProfile.Placed;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normalisation;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PackedIdentifier;
-import io.idgraph.graph.profile.Seniors.Role;
+import io.idgraph.graph.policy.Ranking;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The links that bring in the old profiles of an {@link IdentifierTable}. The groups come tenant by tenant in the order of
- * their names' hashes, so the order of the table's rows changes no result. The rows that belong to none come first.
+ * The old profiles of an {@link IdentifierTable}. They come tenant by tenant in the order of their names' hashes, so the
+ * order of the table's rows changes no result. The refused rows come first.
  */
-public final class GroupedRows implements Table, Closeable {
+public final class GroupedRows implements Closeable {
     private static final long KEY_OF_REFUSED = -1;
     private static final long TENANT_BITS = 0x7FFFL << 48;
     private static final String GROUP_PREFIX = IdentifierTable.GROUP + ':';
 
-    /** What grouping needs of a tenant's policy. */
-    public record Terms(Normalisation spelling, Map<String, Integer> limits, int sizeMax, List<String> aliasTypes) {}
+    /**
+     * What grouping needs of a tenant's policy.
+     *
+     * @param cutOffs for each type that expires, a time that its horizon has not passed
+     */
+    public record Terms(
+            Normalisation spelling,
+            Map<String, Integer> limits,
+            int sizeMax,
+            Ranking ranking,
+            Map<String, Long> cutOffs) {}
+
+    /** A row to send, and the part that it stems from. */
+    record Placed(String part, Row row) {}
 
     private record OfTenant(
-            int number, String name, long keyBits, Terms terms, Normaliser normaliser, CatchAllNames catchAlls) {}
+            int number, String name, long keyBits, Terms terms, Normaliser normaliser, GroupSurvey survey) {}
 
     private record Name(int tenant, String group) {}
 
     private final ExternalSort byGroup;
     private final Function<String, Terms> termsOf;
     private final @Nullable String aliasType;
-    private final boolean isConfirmed;
     private final Map<String, OfTenant> tenantsByName = new HashMap<>();
     private final List<OfTenant> tenants = new ArrayList<>();
     private final List<String> parts = new ArrayList<>();
     private final ByteWriter record = new ByteWriter();
     private long records;
+    private boolean isDated;
 
-    private final Queue<OldProfile> groups = new ArrayDeque<>();
-    private final Queue<Placed> rows = new ArrayDeque<>();
+    private final Deque<OldProfile> groups = new ArrayDeque<>();
     private ExternalSort.Reader reader;
     private long recordsRead;
-    private String part = "";
 
     /** @param termsOf by {@link Row#tenant} */
-    public GroupedRows(Function<String, Terms> termsOf, @Nullable String aliasType, boolean isConfirmed) {
-        this(new ExternalSort(), termsOf, aliasType, isConfirmed);
+    public GroupedRows(Function<String, Terms> termsOf, @Nullable String aliasType) {
+        this(new ExternalSort(), termsOf, aliasType);
     }
 
-    GroupedRows(
-            ExternalSort byGroup, Function<String, Terms> termsOf, @Nullable String aliasType, boolean isConfirmed) {
+    GroupedRows(ExternalSort byGroup, Function<String, Terms> termsOf, @Nullable String aliasType) {
         this.byGroup = byGroup;
         this.termsOf = termsOf;
         this.aliasType = aliasType;
-        this.isConfirmed = isConfirmed;
         reader = byGroup.read();
     }
 
@@ -81,49 +89,34 @@ public final class GroupedRows implements Table, Closeable {
             Row.Unusable refused = row instanceof Row.Link link ? include(link, false) : (Row.Unusable) row;
             if (refused != null) {
                 store(KEY_OF_REFUSED, begin(refused).string(refused.code()).string(refused.reason()));
-                if (refused.login() != null) {
-                    include(refused.login(), true);
+                if (refused.member() != null) {
+                    include(refused.member(), true);
                 }
             }
         }
         rewind();
+        for (OldProfile group = nextGroup(); group != null; group = nextGroup()) {
+            Objects.requireNonNull(tenantsByName.get(group.tenant)).survey.note(group);
+        }
+        tenants.forEach(tenant -> tenant.survey.finish());
+        rewind();
     }
 
-    @Override
-    public void rewind() {
-        reader = byGroup.read();
-        recordsRead = 0;
-        groups.clear();
-        rows.clear();
+    /** As {@link FileCheck#objections}, to the column as a whole. */
+    public List<String> objectionsTo(String column) {
+        return tenants.stream()
+                .flatMap(tenant -> tenant.survey.objectionTo(column).stream()
+                        .map(objection -> tenant.name.isEmpty() ? objection : tenant.name + ": " + objection))
+                .toList();
     }
 
-    @Override
-    public String partName() {
-        return part;
+    /** As {@link Row#tenant}. */
+    public List<String> tenants() {
+        return tenants.stream().map(OfTenant::name).toList();
     }
 
-    @Override
-    public double fractionRead() {
+    double fractionRead() {
         return (double) recordsRead / Math.max(1, records);
-    }
-
-    @Override
-    public @Nullable Row next() {
-        if (reader.hasNextWith(KEY_OF_REFUSED)) {
-            ByteReader in = nextRecord();
-            part = parts.get(in.smallVarint());
-            return new Row.Unusable(in.varint(), in.string(), in.string());
-        }
-        if (rows.isEmpty()) {
-            OldProfile group = nextGroup();
-            if (group == null) {
-                return null;
-            }
-            rows.addAll(group.rows(aliasOf(group), isConfirmed));
-        }
-        Placed next = rows.remove();
-        part = next.part();
-        return next.row();
     }
 
     @Override
@@ -131,12 +124,41 @@ public final class GroupedRows implements Table, Closeable {
         byGroup.close();
     }
 
+    void rewind() {
+        reader = byGroup.read();
+        recordsRead = 0;
+        groups.clear();
+    }
+
+    /** Whether any row has a time. */
+    boolean isDated() {
+        return isDated;
+    }
+
     @Nullable
     String aliasOf(OldProfile group) {
         return aliasType == null ? null : aliasType + ':' + group.name;
     }
 
-    /** In place of {@link #next}. Null at the end. */
+    /** The usable ones, the anchor first and the alias last. */
+    List<String> identifiersOf(OldProfile group) {
+        List<String> texts = new ArrayList<>();
+        group.members().forEach(member -> texts.add(member.text()));
+        Optional.ofNullable(aliasOf(group)).ifPresent(texts::add);
+        return texts;
+    }
+
+    /** Null after the last. */
+    @Nullable
+    Placed nextRefused() {
+        if (!reader.hasNextWith(KEY_OF_REFUSED)) {
+            return null;
+        }
+        ByteReader in = nextRecord();
+        return new Placed(parts.get(in.smallVarint()), new Row.Unusable(in.varint(), in.string(), in.string()));
+    }
+
+    /** Null at the end. It skips the refused rows. */
     @Nullable
     OldProfile nextGroup() {
         while (reader.hasNextWith(KEY_OF_REFUSED)) {
@@ -152,14 +174,34 @@ public final class GroupedRows implements Table, Closeable {
         return groups.poll();
     }
 
+    /** One tenant's next groups, of about this many identifiers in all. Empty at the end. */
+    List<OldProfile> nextGroups(int identifiers) {
+        List<OldProfile> some = new ArrayList<>();
+        long size = 0;
+        for (OldProfile group; size < identifiers && (group = nextGroup()) != null; size += 1 + group.size()) {
+            if (!some.isEmpty() && !some.getFirst().tenant.equals(group.tenant)) {
+                groups.addFirst(group);
+                break;
+            }
+            some.add(group);
+        }
+        return some;
+    }
+
     private Row.@Nullable Unusable include(Row.Link row, boolean isRefused) {
         List<String> values = new ArrayList<>(row.identifiers());
         String given = null;
         for (int i = values.size() - 1; i >= 0; i--) {
             given = values.get(i).startsWith(GROUP_PREFIX) ? values.remove(i) : given;
         }
-        if (given == null || values.isEmpty()) {
-            return new Row.Unusable(row.line(), given == null ? "the row names no group" : "the row has no identifier");
+        if (given == null) {
+            return new Row.Unusable(row.line(), "the row names no group");
+        }
+        if (values.isEmpty()) {
+            if (!isRefused) {
+                return new Row.Unusable(row.line(), "bad_row", "the row has no identifier", row);
+            }
+            values.add("");
         }
         OfTenant tenant = tenantsByName.computeIfAbsent(row.tenant(), this::newTenant);
         Identifier group = usable(given, tenant);
@@ -170,14 +212,12 @@ public final class GroupedRows implements Table, Closeable {
                             + "\" is a placeholder or damaged, and may be that of strangers. If it is a true ID, give the column's values a prefix");
         }
         String name = PackedIdentifier.value(group.packed(), 0);
-        tenant.catchAlls.note(name);
+        tenant.survey.noteName(name);
+        long ts = Objects.requireNonNull(row.event().ts());
+        isDated |= ts > 0;
         for (String text : values) {
             Identifier identifier = usable(text, tenant);
-            begin(row)
-                    .varint(tenant.number)
-                    .string(name)
-                    .zigzag(Objects.requireNonNull(row.event().ts()))
-                    .bool(identifier != null && !isRefused);
+            begin(row).varint(tenant.number).string(name).zigzag(ts).bool(identifier != null && !isRefused);
             if (identifier == null || isRefused) {
                 record.string(identifier == null ? text : identifier.toString()).bool(isRefused);
             } else {
@@ -194,22 +234,14 @@ public final class GroupedRows implements Table, Closeable {
         var name = new Name(in.smallVarint(), in.string());
         OfTenant tenant = tenants.get(name.tenant);
         long ts = in.zigzag();
-        Member member;
-        if (in.bool()) {
-            Identifier identifier = Identifier.read(in);
-            boolean isAlias = tenant.terms.aliasTypes().contains(identifier.type());
-            member = new Member(
-                    identifier.toString(), identifier, Role.of(identifier.packed(), 0), isAlias, ts, itsPart, line);
-        } else {
-            member = new Member(in.string(), null, in.bool() ? Role.LOGIN : Role.BROWSER, false, ts, itsPart, line);
-        }
-        OldProfile group = into.get(name);
-        if (group == null) {
-            boolean isCatchAll = tenant.catchAlls.include(name.group);
-            into.put(name, new OldProfile(tenant.name, name.group, isCatchAll, tenant.terms, member));
-        } else {
-            group.add(member);
-        }
+        Identifier identifier = in.bool() ? Identifier.read(in) : null;
+        var member =
+                new Member(identifier == null ? in.string() : identifier.toString(), identifier, ts, itsPart, line);
+        into.computeIfAbsent(
+                        name,
+                        _ -> new OldProfile(
+                                tenant.name, name.group, tenant.terms, member, tenant.survey::signOfCatchAll))
+                .add(member, identifier == null && in.bool());
     }
 
     private OfTenant newTenant(String name) {
@@ -220,7 +252,7 @@ public final class GroupedRows implements Table, Closeable {
                 Distinct.hash(name) & TENANT_BITS,
                 terms,
                 Normaliser.of(terms.spelling()),
-                new CatchAllNames()));
+                new GroupSurvey()));
         return tenants.getLast();
     }
 

@@ -96,6 +96,11 @@ public final class Header implements Fields {
     }
 
     @Override
+    public boolean mayNameBrands() {
+        return columns.stream().anyMatch(Column::mayNameBrand);
+    }
+
+    @Override
     public boolean areColumns() {
         return true;
     }

@@ -47,6 +47,11 @@ public final class IdentifierTable implements Fields {
         }
     }
 
+    /** Null if the user has accepted its values. */
+    public @Nullable String questionedGroupColumn() {
+        return choice.ofTypeNamed(groupColumn).isVerbatim() ? null : groupColumn;
+    }
+
     static String shown(String type) {
         return type.equals(GROUP) ? "group" : type;
     }
@@ -159,6 +164,11 @@ public final class IdentifierTable implements Fields {
     @Override
     public boolean isGuessed(String type) {
         return questioned(type).anyMatch(choice::isGuessed);
+    }
+
+    @Override
+    public boolean mayNameBrands() {
+        return choice.apply(List.copyOf(columnNames)).stream().anyMatch(Column::mayNameBrand);
     }
 
     @Override

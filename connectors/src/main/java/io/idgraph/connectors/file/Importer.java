@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -81,16 +82,25 @@ public final class Importer {
         return new Importer(sender, writer::flush, listener);
     }
 
-    /** If reading or sending fails, the rows that were sent are still reported. */
-    public void run(Table rows) throws IOException {
+    /** Each table is saved before the next is read. If reading or sending fails, the rows that were sent are still reported. */
+    public void run(List<? extends Table> stages) throws IOException {
         try {
-            pass(rows, true);
-            if (lanes.values().stream().anyMatch(lane -> lane.putOffFrom != Long.MAX_VALUE)) {
-                pass(rows, false);
+            for (Table rows : stages) {
+                lanes.values().forEach(Importer::settle);
+                pass(rows, true);
+                if (lanes.values().stream().anyMatch(lane -> lane.putOffFrom != Long.MAX_VALUE)) {
+                    pass(rows, false);
+                }
             }
         } finally {
             drain();
         }
+    }
+
+    /** A flush would throw for one tenant's failure, and end the others' import. */
+    private static void settle(Lane lane) {
+        lane.unreported.forEach(sent -> sent.result().handle((_, _) -> true).join());
+        lane.putOffFrom = Long.MAX_VALUE;
     }
 
     private void pass(Table rows, boolean isFirst) throws IOException {

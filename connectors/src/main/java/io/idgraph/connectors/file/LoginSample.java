@@ -23,17 +23,11 @@ import java.util.stream.Stream;
 public final class LoginSample implements FileCheck {
     private static final int IDS_MAX = 5_000;
     private static final int EMAILS_PER_ID_MAX = 20;
-    private static final int LOOKUPS_PER_CALL = 1_000;
     private static final int COMPARED_MAX = 200;
     private static final int MEMBERS_MAX = 1_000;
 
     /** Fewer may well be all that a day's changes of address come to. */
     private static final int STRANGERS_MIN = 5;
-
-    /** The tenant's profiles. */
-    public interface Known {
-        List<Optional<Profile>> resolveAll(List<String> identifiers, boolean withMembers);
-    }
 
     private static final class Holder {
 
@@ -124,7 +118,7 @@ public final class LoginSample implements FileCheck {
         List<Map.Entry<String, Holder>> known = new ArrayList<>();
         for (var some : sample.entries()
                 .sorted(Comparator.comparingLong(id -> Distinct.hash(id.getKey())))
-                .gather(Gatherers.windowFixed(LOOKUPS_PER_CALL))
+                .gather(Gatherers.windowFixed(Known.LOOKUPS_PER_CALL))
                 .toList()) {
             List<Optional<Profile>> profiles =
                     tenant.resolveAll(some.stream().map(Map.Entry::getKey).toList(), false);

@@ -1,11 +1,10 @@
 package io.idgraph.connectors.file;
 
-import io.idgraph.client.Event;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
-import io.idgraph.graph.profile.Seniors.Role;
+import io.idgraph.graph.profile.Standing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,71 +15,121 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One group of an {@link IdentifierTable}, and the links that bring it in: a star around its strongest identifier. */
+/** One group of an {@link IdentifierTable}. */
 final class OldProfile {
-    private static final Comparator<Member> STRONGEST_FIRST = Comparator.comparing(Member::isAlias)
-            .thenComparing(Member::role)
-            .thenComparing(member -> Objects.requireNonNull(member.identifier), Identifier.STRONGEST_FIRST);
-
     /**
      * One row's identifier.
      *
      * @param identifier null if a link would leave the text out, or its row was refused
-     * @param role without an identifier, that of a login only if its row was refused
+     * @param ts when the old system last saw it, with or without the rest of its group
      */
-    record Member(
-            String text,
-            @Nullable Identifier identifier,
-            Role role,
-            boolean isAlias,
-            long ts,
-            String part,
-            long line) {}
-
-    /** A row to send, and the part that it stems from. */
-    record Placed(String part, Row row) {}
+    record Member(String text, @Nullable Identifier identifier, long ts, String part, long line) {}
 
     final String tenant;
     final String name;
-    private final boolean isCatchAll;
-    private final GroupedRows.Terms terms;
+    final GroupedRows.Terms terms;
+    final Member first;
     private final Map<String, Member> byText = new HashMap<>();
     private final Set<String> logins = new TreeSet<>();
-    private final Member first;
+    private final Map<String, Member> refused = new LinkedHashMap<>();
+    private final Function<OldProfile, @Nullable String> signOfCatchAll;
+    private long uncounted;
     private @Nullable List<Member> sorted;
 
-    OldProfile(String tenant, String name, boolean isCatchAll, GroupedRows.Terms terms, Member first) {
+    /** @param first is added like any other */
+    OldProfile(
+            String tenant,
+            String name,
+            GroupedRows.Terms terms,
+            Member first,
+            Function<OldProfile, @Nullable String> signOfCatchAll) {
         this.tenant = tenant;
         this.name = name;
-        this.isCatchAll = isCatchAll;
         this.terms = terms;
         this.first = first;
-        add(first);
+        this.signOfCatchAll = signOfCatchAll;
     }
 
-    void add(Member member) {
+    void add(Member member, boolean isRefused) {
         if (isTooLarge()) {
+            uncounted++;
             return;
         }
-        boolean isLogin = member.role == Role.LOGIN;
-        if (isLogin) {
+        if ((isRefused || member.identifier != null) && member.text.startsWith("login:")) {
             logins.add(member.text);
         }
-        if (member.identifier != null || !isLogin) {
+        if (!isRefused) {
             byText.merge(member.text, member, (one, other) -> other.ts > one.ts ? other : one);
+        } else if (refused.size() <= terms.sizeMax()) {
+            refused.putIfAbsent(member.text, member);
         }
     }
 
-    /** The usable ones, strongest first. */
+    long size() {
+        return byText.size() + uncounted;
+    }
+
+    boolean hasLogin() {
+        return !logins.isEmpty();
+    }
+
+    /** The usable ones. The first is the anchor, with which the others are linked. */
     List<Member> members() {
         if (sorted == null) {
             sorted = new ArrayList<>(byText.values());
             sorted.removeIf(member -> member.identifier == null);
-            sorted.sort(STRONGEST_FIRST);
+            sorted.sort(this::compare);
         }
         return sorted;
+    }
+
+    /** Those that any link leaves out, such as placeholders. */
+    List<Member> unusable() {
+        return members().size() == byText.size()
+                ? List.of()
+                : byText.values().stream()
+                        .filter(member -> member.identifier == null)
+                        .sorted(Comparator.comparing(Member::text))
+                        .toList();
+    }
+
+    /** Those that only refused rows have. */
+    List<Member> lost() {
+        return refused.values().stream()
+                .filter(member -> !byText.containsKey(member.text))
+                .toList();
+    }
+
+    Standing standingOf(Member usable) {
+        return terms.ranking()
+                .standingOf(Objects.requireNonNull(usable.identifier).packed(), 0);
+    }
+
+    /** A link before this time may leave the member out as expired. */
+    long cutOffOf(Member usable) {
+        return terms.cutOffs().isEmpty()
+                ? 0
+                : terms.cutOffs()
+                        .getOrDefault(Objects.requireNonNull(usable.identifier).type(), 0L);
+    }
+
+    /** The anchor must outlast the others, since their links and the alias go with it. */
+    private int compare(Member one, Member other) {
+        Identifier id = Objects.requireNonNull(one.identifier);
+        Identifier otherId = Objects.requireNonNull(other.identifier);
+        int order = Boolean.compare(cannotAnchor(one), cannotAnchor(other));
+        order = order != 0 ? order : terms.ranking().compare(id, otherId);
+        if (order == 0 && standingOf(one) == Standing.BROWSER) {
+            order = Long.compare(other.ts - cutOffOf(other), one.ts - cutOffOf(one));
+        }
+        return order != 0 ? order : Identifier.STRONGEST_FIRST.compare(id, otherId);
+    }
+
+    private boolean cannotAnchor(Member member) {
+        return member.ts < cutOffOf(member) || standingOf(member) == Standing.ALIAS;
     }
 
     /** Why it is not linked, or null. */
@@ -89,16 +138,20 @@ final class OldProfile {
         if (sign != null) {
             return refusal("several_people", sign);
         }
-        return members().isEmpty() || members().getFirst().isAlias
+        return members().stream().allMatch(member -> standingOf(member) == Standing.ALIAS)
                 ? refusal("no_identifiers", "has no usable identifier")
                 : null;
     }
 
     /** The rules would hold a stranger's second email, but give her cookies to the first. So such a group is not linked at all. */
     private @Nullable String signOfSeveralPeople() {
-        if (isCatchAll) {
-            return "is named like a catch-all for strangers (if that is a true ID, import such groups by themselves, if need be with a prefix such as p1-)";
-        }
+        String sign = signOfCatchAll.apply(this);
+        return sign != null ? sign : excess();
+    }
+
+    /** What it has more of than the policy allows one person, or null. */
+    @Nullable
+    String excess() {
         if (isTooLarge()) {
             return "has over " + terms.sizeMax() + " identifiers";
         }
@@ -134,42 +187,6 @@ final class OldProfile {
             }
         }
         return distinct.values();
-    }
-
-    /** Each link has the time of the row that it brings in, so that expiry treats that as the old system's last sighting. */
-    List<Placed> rows(@Nullable String alias, boolean isConfirmed) {
-        Row refusal = refusal();
-        if (refusal != null) {
-            return List.of(new Placed(first.part, refusal));
-        }
-        Member anchor = members().getFirst();
-        List<Member> others = new ArrayList<>(members().subList(1, members().size()));
-        long latest = Long.MIN_VALUE;
-        for (Member other : others) {
-            latest = Math.max(latest, other.ts);
-        }
-        List<Placed> rows = new ArrayList<>();
-        if (alias != null) {
-            rows.add(link(anchor, List.of(anchor.text, alias), isConfirmed));
-        } else if (anchor.ts > latest) {
-            rows.add(link(anchor, List.of(anchor.text), isConfirmed));
-        }
-        if (members().size() < byText.size()) {
-            // The cluster says why it leaves these out.
-            byText.values().stream()
-                    .filter(member -> member.identifier == null)
-                    .sorted(Comparator.comparing(Member::text))
-                    .forEach(others::add);
-        }
-        for (Member other : others) {
-            rows.add(link(other, List.of(anchor.text, other.text), isConfirmed));
-        }
-        return rows;
-    }
-
-    private Placed link(Member source, List<String> identifiers, boolean isConfirmed) {
-        var event = new Event("link", null, source.ts, identifiers, isConfirmed ? Boolean.TRUE : null);
-        return new Placed(source.part, new Row.Link(source.line, tenant, event, Map.of(), ""));
     }
 
     private Row.Unusable refusal(String code, String problem) {

@@ -3,9 +3,11 @@ package io.idgraph.connectors.file;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.idgraph.connectors.file.Person.LinkedId;
+import io.idgraph.wire.ByteReader;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,12 +15,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Finds IDs whose rows have other contacts and wholly other names, whatever column tells their systems apart. */
-final class PersonalNames implements FileCheck {
-    private static final int SAMPLE_MAX = 50_000;
-    private static final int LOWEST_MAX = 5_000;
+final class PersonalNames implements FileCheck, Sightings.Watcher {
     private static final int ROWS_PER_ID_MAX = 8;
 
     /** Fewer may be couples who share an account. */
@@ -27,7 +26,7 @@ final class PersonalNames implements FileCheck {
     private static final Pattern ACCENTS = Pattern.compile("\\p{M}");
     private static final Pattern NO_LETTERS = Pattern.compile("\\P{L}+");
 
-    private record Named(String name, List<LinkedId> contacts) {
+    private record Named(String name, List<Long> contacts) {
         boolean mayBe(Named other) {
             return !Collections.disjoint(contacts, other.contacts) || !Collections.disjoint(words(), other.words());
         }
@@ -40,20 +39,23 @@ final class PersonalNames implements FileCheck {
         }
     }
 
-    /** An even sample, and one of the lowest numbers, where a small system meets a large one. */
-    private record Samples(Sample<List<Named>> even, Sample<List<Named>> lowest) {
-        Samples() {
-            this(
-                    new Sample<>(SAMPLE_MAX, () -> new ArrayList<>(1)),
-                    new Sample<>(LOWEST_MAX, () -> new ArrayList<>(1)));
-        }
+    /** Of the IDs that have several rows. */
+    private static final class Counts {
+        long compared;
+        long clashes;
+        String example = "";
     }
 
     private final Fields fields;
-    private final Map<String, Samples> byType = new TreeMap<>();
+    private final Sightings sightings;
+    private final int watcher;
+    private final Map<String, List<Named>> seen = new HashMap<>(2);
+    private final Map<String, Counts> byType = new TreeMap<>();
 
-    PersonalNames(Fields fields) {
+    PersonalNames(Fields fields, Sightings sightings) {
         this.fields = fields;
+        this.sightings = sightings;
+        watcher = sightings.watch(this);
     }
 
     @Override
@@ -65,50 +67,55 @@ final class PersonalNames implements FileCheck {
         for (LinkedId id : person.logins().isEmpty() ? person.ids() : person.logins()) {
             List<LinkedId> contacts = id.isIssued() ? person.besides(id) : List.of();
             if (!contacts.isEmpty()) {
-                Samples samples = byType.computeIfAbsent(id.type(), _ -> new Samples());
-                var named = new Named(link.fullName(), contacts);
-                note(samples.even.of(id.text(), id.hash()), named);
-                note(samples.lowest.of(id.text(), Sample.byNumber(id)), named);
+                sightings.add(
+                        watcher,
+                        id,
+                        out -> out.string(link.fullName()).list(contacts, (contact, item) -> item.i64(contact.hash())));
             }
         }
     }
 
-    private static void note(@Nullable List<Named> seen, Named row) {
-        if (seen != null && seen.size() < ROWS_PER_ID_MAX && !seen.contains(row)) {
-            seen.add(row);
+    @Override
+    public void note(String id, ByteReader in) {
+        var row = new Named(in.string(), in.list(ByteReader::i64));
+        List<Named> rows = seen.computeIfAbsent(id, _ -> new ArrayList<>());
+        if (rows.size() < ROWS_PER_ID_MAX && !rows.contains(row)) {
+            rows.add(row);
         }
     }
 
     @Override
+    public void settle() {
+        seen.forEach((id, rows) -> {
+            if (rows.size() > 1) {
+                Counts counts = byType.computeIfAbsent(Person.typeOf(id), _ -> new Counts());
+                counts.compared++;
+                if (!anyTwoMayBeOne(rows) && (counts.clashes++ == 0 || id.compareTo(counts.example) < 0)) {
+                    counts.example = id;
+                }
+            }
+        });
+        seen.clear();
+    }
+
+    @Override
     public List<String> objections() {
+        sightings.count();
         return byType.entrySet().stream()
                 .filter(type -> fields.nameOf(type.getKey()) != null)
                 .flatMap(type -> objection(type.getKey(), type.getValue()).stream())
                 .toList();
     }
 
-    @Override
-    public boolean isPartial() {
-        return byType.values().stream().anyMatch(samples -> samples.even.isPartial());
-    }
-
-    private Optional<String> objection(String type, Samples samples) {
-        var clashes = new TreeMap<String, List<Named>>();
-        for (var sample : List.of(samples.even, samples.lowest)) {
-            sample.entries()
-                    .filter(id -> id.getValue().size() > 1)
-                    .forEach(id -> clashes.put(id.getKey(), id.getValue()));
-        }
-        int compared = clashes.size();
-        clashes.values().removeIf(PersonalNames::anyTwoMayBeOne);
-        if (clashes.size() < CLASHES_MIN || 2 * clashes.size() <= compared) {
+    private Optional<String> objection(String type, Counts counts) {
+        if (counts.clashes < CLASHES_MIN || 2 * counts.clashes <= counts.compared) {
             return Optional.empty();
         }
         return Optional.of(
                 ("%s seems to give one ID to several people: %d values, such as %s, have rows that agree in neither"
                                 + " name nor contact. Import each system's rows apart and under a type of its own, or link such"
                                 + " rows with --accept '%s'.")
-                        .formatted(fields.subject(type), clashes.size(), clashes.firstKey(), fields.nameOf(type)));
+                        .formatted(fields.subject(type), counts.clashes, counts.example, fields.nameOf(type)));
     }
 
     private static boolean anyTwoMayBeOne(List<Named> rows) {

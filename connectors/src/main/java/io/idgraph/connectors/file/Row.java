@@ -27,8 +27,18 @@ public sealed interface Row {
     /** The values that may say whose customer this is, by the name of their column or field. */
     Map<String, String> brands();
 
-    /** Its full name is empty unless the row has both a first and a last name. */
-    record Link(long line, String tenant, Event event, Map<String, String> brands, String fullName) implements Row {
+    /**
+     * A table's row.
+     *
+     * @param fullName empty unless the row has both a first and a last name
+     * @param mayBeCut whether its file ends in its last identifier, without a line break
+     */
+    record Link(long line, String tenant, Event event, Map<String, String> brands, String fullName, boolean mayBeCut)
+            implements Row {
+        Link(long line, String tenant, Event event) {
+            this(line, tenant, event, Map.of(), "", false);
+        }
+
         @Override
         public List<String> identifiers() {
             return event.identifiers();
@@ -51,10 +61,10 @@ public sealed interface Row {
     /**
      * A row that is refused.
      *
-     * @param login its group and login, if it is a row of an {@link IdentifierTable} that has both
+     * @param member its group and value, if it is a row of an {@link IdentifierTable} whose group can be read
      */
     record Unusable(
-            long line, String code, String reason, @Nullable Link login) implements Row {
+            long line, String code, String reason, @Nullable Link member) implements Row {
         Unusable(long line, String code, String reason) {
             this(line, code, reason, null);
         }

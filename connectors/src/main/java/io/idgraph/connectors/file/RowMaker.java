@@ -80,13 +80,13 @@ final class RowMaker {
             Row row = toRow(line, cells, route, brands);
             return identifierTable != null && row instanceof Row.Unusable refused
                     ? new Row.Unusable(
-                            line, refused.code(), refused.reason(), loginIn(line, cells, route, identifierTable))
+                            line, refused.code(), refused.reason(), memberIn(line, cells, route, identifierTable))
                     : row;
         });
     }
 
-    /** A login that cannot be sent still shows that its group has one more. */
-    private Row.@Nullable Link loginIn(long line, List<String> cells, Routing.Route route, IdentifierTable table) {
+    /** A value that cannot be sent still shows that its group is not whole, and a login that it has one more. */
+    private Row.@Nullable Link memberIn(long line, List<String> cells, Routing.Route route, IdentifierTable table) {
         List<String> group = new ArrayList<>();
         List<String> identifiers = new ArrayList<>();
         for (int i = 0; i < Math.min(cells.size(), columns.size()); i++) {
@@ -99,16 +99,19 @@ final class RowMaker {
                 add(column, cell, route.repairs(), group);
             } else if (IdentifierTable.VALUE.equals(column.type())) {
                 Column type = table.columnOf(typeNameOf(cell, cells));
-                if (type != null && "login".equals(type.type())) {
-                    add(type, valueOf(cell), route.repairs(), identifiers);
+                if (type == null || type.type() == null) {
+                    continue;
                 }
+                // Two values that were damaged alike may have been two people's.
+                String place = problemWith(valueOf(cell), type) == null ? "" : " on line " + line;
+                add(type, valueOf(cell) + place, route.repairs(), identifiers);
             }
         }
-        if (group.isEmpty() || identifiers.isEmpty()) {
+        if (group.isEmpty()) {
             return null;
         }
         identifiers.addAll(group);
-        return new Row.Link(line, route.named(), new Event("link", null, 0L, identifiers, null), Map.of(), "");
+        return new Row.Link(line, route.named(), new Event("link", null, 0L, identifiers, null));
     }
 
     private String typeNameOf(String cell, List<String> cells) {
@@ -166,7 +169,7 @@ final class RowMaker {
             return new Row.Unusable(line, "the row has no identifier");
         }
         var link = new Event("link", null, ts, identifiers, isConfirmed ? Boolean.TRUE : null);
-        return new Row.Link(line, route.named(), link, brands, fullNameIn(cells));
+        return new Row.Link(line, route.named(), link, brands, fullNameIn(cells), false);
     }
 
     private static void add(Column column, String cell, Repairs repairs, List<String> identifiers) {

@@ -1,6 +1,5 @@
 package io.idgraph.connectors.file;
 
-import io.idgraph.connectors.file.Person.LinkedId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * with the same one only the first is kept.
  */
 final class Sample<V> {
-    private static final int HASH_BITS = 31;
-    private static final int DROPPED_BITS = 26;
-
     private record Entry<V>(String key, V notes) {}
 
     private final int keysMax;
@@ -34,18 +30,6 @@ final class Sample<V> {
     Sample(int keysMax, Supplier<V> blank) {
         this.blank = blank;
         this.keysMax = keysMax;
-    }
-
-    /** Ranks an ID by the number in it, to 26 bits of precision, and then by its hash. */
-    static long byNumber(LinkedId id) {
-        String text = id.text();
-        long number = 0;
-        for (int i = id.type().length(); i < text.length() && number < Long.MAX_VALUE / 100; i++) {
-            number = SpreadsheetCells.isDigit(text, i) ? 10 * number + (text.charAt(i) - '0') : number;
-        }
-        // A double's bits rise with its value, and this one's exponent needs only six of them.
-        long bits = (Double.doubleToRawLongBits(number + 1.0) - Double.doubleToRawLongBits(1)) >> DROPPED_BITS;
-        return bits << HASH_BITS | (id.hash() >>> (Long.SIZE - 1 - HASH_BITS));
     }
 
     /** Null if the key is not kept. A key must always come with the same rank, which is never negative. */

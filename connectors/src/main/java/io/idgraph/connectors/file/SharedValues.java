@@ -3,8 +3,8 @@ package io.idgraph.connectors.file;
 import static java.util.stream.Collectors.joining;
 
 import io.idgraph.connectors.file.Person.LinkedId;
-import io.idgraph.connectors.file.Sightings.Crowd;
-import io.idgraph.connectors.file.Sightings.Sighting;
+import io.idgraph.wire.ByteReader;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Finds the columns, such as a country, a plan or a device's model, whose values are shared by the rows of different people. */
-final class SharedValues implements FileCheck {
+final class SharedValues implements FileCheck, Sightings.Watcher {
     private static final int LINES_SHOWN = 6;
     private static final Comparator<Crowd> FIRST_FIRST = Comparator.comparingLong(Crowd::number);
 
@@ -30,6 +30,16 @@ final class SharedValues implements FileCheck {
     /** A model and a kiosk cannot be told apart, and either joins its anonymous visitors. */
     private static final int COOKIES_PER_DEVICE_MIN = 20;
 
+    /** @param person the hash of the identifier that tells whose row it is */
+    private record Sighting(String personType, long person, long line) {}
+
+    /**
+     * A value, and the first sighting of each person who has it.
+     *
+     * @param number orders the crowds by the row that completed them
+     */
+    private record Crowd(String identifier, List<Sighting> people, long number) {}
+
     private final Fields fields;
     private final Predicate<String> joinsPeople;
     private final Map<String, Boolean> isGuessed = new HashMap<>();
@@ -38,6 +48,8 @@ final class SharedValues implements FileCheck {
 
     private final Sightings sightings;
     private final int watcher;
+    private final Map<String, List<Sighting>> seen = new HashMap<>(2);
+    private long added;
 
     /** The first of each type. */
     private final Map<String, Crowd> crowds = new HashMap<>();
@@ -47,8 +59,36 @@ final class SharedValues implements FileCheck {
         this.fields = fields;
         this.joinsPeople = joinsPeople;
         this.sightings = sightings;
-        watcher = sightings.watch(
-                crowd -> crowds.merge(Person.typeOf(crowd.identifier()), crowd, BinaryOperator.minBy(FIRST_FIRST)));
+        watcher = sightings.watch(this);
+    }
+
+    @Override
+    public void note(String value, ByteReader in) {
+        var sighting = new Sighting(in.string(), in.i64(), in.varint());
+        int needed = in.smallVarint();
+        List<Sighting> all = seen.computeIfAbsent(value, _ -> new ArrayList<>());
+        List<Sighting> rivals = new ArrayList<>();
+        for (Sighting earlier : all) {
+            if (earlier.person == sighting.person) {
+                return;
+            }
+            if (earlier.personType.equals(sighting.personType)) {
+                rivals.add(earlier);
+            }
+        }
+        if (rivals.size() < needed) {
+            all.add(sighting);
+            rivals.add(sighting);
+            if (rivals.size() == needed) {
+                crowds.merge(
+                        Person.typeOf(value), new Crowd(value, rivals, in.varint()), BinaryOperator.minBy(FIRST_FIRST));
+            }
+        }
+    }
+
+    @Override
+    public void settle() {
+        seen.clear();
     }
 
     /** An old profile may well have many emails. */
@@ -97,11 +137,23 @@ final class SharedValues implements FileCheck {
                     : isGuessed(value.type())
                             ? GROUPS_PER_GUESS_MIN
                             : best.of().evidence().neededAgainst(value.of().evidence());
-            sightings.add(watcher, value, best, needed, row.line());
+            add(value, best, needed, row.line());
         }
         if (isDevice && cookie != null && !cookie.equals(best)) {
-            sightings.add(watcher, value, cookie, COOKIES_PER_DEVICE_MIN, row.line());
+            add(value, cookie, COOKIES_PER_DEVICE_MIN, row.line());
         }
+    }
+
+    /** @param needed how many people of this type make a crowd */
+    private void add(LinkedId value, LinkedId person, int needed, long line) {
+        sightings.add(
+                watcher,
+                value,
+                out -> out.string(person.type())
+                        .i64(person.hash())
+                        .varint(line)
+                        .varint(needed)
+                        .varint(added++));
     }
 
     private boolean isGuessed(String type) {

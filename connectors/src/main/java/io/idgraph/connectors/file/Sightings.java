@@ -6,32 +6,32 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds the values that too many people have, wherever in a file their rows lie. All of an import's tenants share one, so
- * that its memory is bounded however many they are.
+ * Brings together the rows that have one value, wherever in a file they lie. All of an import's checks and tenants share one,
+ * so that its memory is bounded however many they are.
  */
 public final class Sightings implements Closeable {
-    /** @param person the hash of the identifier that tells whose row it is */
-    record Sighting(String personType, long person, long line) {}
+    /** Is given each value's records in turn, in the file's order. */
+    interface Watcher {
+        /** Whether it needs a value that has only one record. */
+        default boolean countsLone() {
+            return false;
+        }
 
-    /**
-     * A value, and the first sighting of each person who has it.
-     *
-     * @param number orders the crowds by the row that completed them
-     */
-    record Crowd(String identifier, List<Sighting> people, long number) {}
+        void note(String value, ByteReader record);
 
-    private record Value(int watcher, String identifier) {}
+        /** None of the values noted so far will come again. */
+        void settle();
+    }
 
     private final ExternalSort byValue;
     private final ByteWriter record = new ByteWriter();
-    private final List<Consumer<Crowd>> watchers = new ArrayList<>();
-    private long count;
+    private final List<Watcher> watchers = new ArrayList<>();
 
     public Sightings() {
         this(new ExternalSort());
@@ -41,33 +41,36 @@ public final class Sightings implements Closeable {
         this.byValue = byValue;
     }
 
-    /** Returns the number under which to add one tenant's sightings. */
-    int watch(Consumer<Crowd> watcher) {
+    /** Returns the number under which to add its records. */
+    int watch(Watcher watcher) {
         watchers.add(watcher);
         return watchers.size() - 1;
     }
 
-    /** @param needed how many people of this type make a crowd */
-    void add(int watcher, Person.LinkedId value, Person.LinkedId person, int needed, long line) {
+    void add(int watcher, Person.LinkedId value, Consumer<ByteWriter> content) {
         record.resize(0);
-        record.varint(watcher).string(value.text()).string(person.type());
-        record.i64(person.hash()).varint(line).varint(needed).varint(count++);
+        content.accept(record.varint(watcher).string(value.text()));
         byValue.add(value.hash() + watcher, record);
     }
 
-    /** Tells the watchers of the crowds among all that has been added since the last call. Any thread may call it. */
+    /** Gives the watchers all that has been added since the last call. Any thread may call it. */
     synchronized void count() {
         try (byValue) {
+            Set<Watcher> unsettled = new HashSet<>(2);
             for (ExternalSort.Reader reader = byValue.read(); reader.hasNext(); ) {
                 long key = reader.key();
-                ByteReader first = reader.next();
-                if (reader.hasNextWith(key)) {
-                    Map<Value, List<Sighting>> seen = new HashMap<>();
-                    note(first, seen);
-                    while (reader.hasNextWith(key)) {
-                        note(reader.next(), seen);
+                boolean isLone = true;
+                do {
+                    ByteReader in = reader.next();
+                    Watcher watcher = watchers.get(in.smallVarint());
+                    isLone &= !reader.hasNextWith(key);
+                    if (!isLone || watcher.countsLone()) {
+                        watcher.note(in.string(), in);
+                        unsettled.add(watcher);
                     }
-                }
+                } while (reader.hasNextWith(key));
+                unsettled.forEach(Watcher::settle);
+                unsettled.clear();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -77,28 +80,5 @@ public final class Sightings implements Closeable {
     @Override
     public void close() throws IOException {
         byValue.close();
-    }
-
-    private void note(ByteReader in, Map<Value, List<Sighting>> seen) {
-        var value = new Value(in.smallVarint(), in.string());
-        var sighting = new Sighting(in.string(), in.i64(), in.varint());
-        int needed = in.smallVarint();
-        List<Sighting> all = seen.computeIfAbsent(value, _ -> new ArrayList<>());
-        List<Sighting> rivals = new ArrayList<>();
-        for (Sighting earlier : all) {
-            if (earlier.person() == sighting.person()) {
-                return;
-            }
-            if (earlier.personType().equals(sighting.personType())) {
-                rivals.add(earlier);
-            }
-        }
-        if (rivals.size() < needed) {
-            all.add(sighting);
-            rivals.add(sighting);
-            if (rivals.size() == needed) {
-                watchers.get(value.watcher()).accept(new Crowd(value.identifier(), rivals, in.varint()));
-            }
-        }
     }
 }

@@ -420,15 +420,6 @@ class CsvRowsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a whole file that ends in ada@x.co is the same", withExceptions = AssertionError.class)
-    void refusesACutEmail() throws IOException {
-        assertThat(read("login,email\n" + "1206,b@x.com\n".repeat(30) + "1207,ada@x.co"))
-                .last()
-                .asString()
-                .doesNotContain("email:ada@x.co");
-    }
-
-    @Test
     void saysThatAColumnInAFoldersNameCannotBeRead() {
         var choice = new ColumnChoice(Map.of("dt", "ts"), Set.of(), Set.of(), Set.of(), Set.of("dt"));
 

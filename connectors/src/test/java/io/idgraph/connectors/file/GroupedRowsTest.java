@@ -8,7 +8,9 @@ import io.idgraph.client.EventFormat;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normalisation;
+import io.idgraph.graph.policy.Ranking;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +36,11 @@ class GroupedRowsTest {
     private String typeColumn = "type";
     private String alias;
     private ColumnChoice choice = ColumnChoice.KNOWN;
+    private Map<String, Long> cutOffs = Map.of();
+    private final FakeDestination tenant = new FakeDestination();
     private List<String> objections = List.of();
+    private List<String> objectionsToColumn = List.of();
+    private String report = "";
 
     @ParameterizedTest
     @CsvSource(
@@ -49,6 +55,8 @@ class GroupedRowsTest {
                 "g1,login,u/g1,cookie,c/g1,login,v             | 2 several_people",
                 "g1,login,u/g1,cookie,c/g1,login,4.15556E+09   | 4 bad_row/2 several_people",
                 "g1,login,1.2E+11/g1,login,1.3E+11/g1,cookie,c | 2 bad_row/3 bad_row/2 several_people",
+                "g1,login,1.2E+11/g1,login,1.2E+11/g1,cookie,c | 2 bad_row/3 bad_row/2 several_people",
+                "g1,member_no,m/g1,address_id,h/g1,cookie,c    | member_no:m address_id:h/member_no:m cookie:c",
                 "g1,login,1.2E+11/g1,device,d/g1,cookie,c      | 2 bad_row/device:d cookie:c",
                 "g1,login,null                                 | 2 no_identifiers",
                 "null,login,u/,login,v/g1,,w/g1,a.b,x/g1,login,| 2 bad_row/3 bad_row/4 bad_row/5 bad_row/6 bad_row",
@@ -197,14 +205,107 @@ class GroupedRowsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"CUST-UNKNOWN, 1", "NA-0, 4", "CUST-4711, 30"})
+    void aGroupThatStandsOutFromTheTableIsNotLinked(String name, int cookies) throws IOException {
+        List<String> rows = new ArrayList<>(List.of(name + ",email,a@x.org"));
+        IntStream.range(0, cookies).forEach(i -> rows.add(name + ",cookie,stranger" + i));
+        for (int i = 1; i <= 40; i++) {
+            rows.addAll(List.of("CUST-%d,email,p%1$d@x.org".formatted(i), "CUST-%d,cookie,c%1$d".formatted(i)));
+        }
+
+        assertThat(read(rows)).hasSize(41).contains("2 several_people").noneMatch(link -> link.contains("stranger"));
+        assertThat(objectionsToColumn).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%d", "%x", "%08x", "CUST-%06X", "use_%s"})
+    void aLongTailOfSizesIsOrdinary(String form) throws IOException {
+        var random = new Random(1);
+        List<String> rows = new ArrayList<>();
+        for (int i = 0; i < 2_000; i++) {
+            int number = 1 + random.nextInt(Integer.MAX_VALUE);
+            String name = form.formatted(form.endsWith("s") ? Integer.toString(number, 36) : number);
+            int cookies = (int) Math.pow(random.nextDouble(), -1 / 1.5);
+            if (cookies > 3) {
+                rows.add(name + ",email,p" + i + "@x.org");
+            }
+            random.longs(cookies).forEach(cookie -> rows.add(name + ",cookie,c" + cookie));
+        }
+
+        assertThat(read(rows)).noneMatch(row -> row.endsWith("several_people"));
+        assertThat(objectionsToColumn).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Germany France Spain Italy, cookie, 40", "276 250 724 380, cookie, 200", "DE FR, login, 200"})
+    void aColumnWhoseGroupsAreCrowdsIsQuestioned(String names, String type, int visitors) throws IOException {
+        String[] countries = names.split(" ", -1);
+        read(IntStream.range(0, visitors)
+                .mapToObj(i -> countries[i % countries.length] + "," + type + ",v" + i)
+                .toList());
+
+        assertThat(objectionsToColumn)
+                .singleElement()
+                .asString()
+                .contains("does not seem to name people", "--accept 'id'");
+    }
+
     @Test
-    void eachLinkHasTheTimeOfItsRow() throws IOException {
+    void aNewMemberComesAtTheTimeOfItsRowOnceTheAnchorIsKnownToStand() throws IOException {
         header = "ts,value,id";
         typeColumn = null;
         alias = "legacy";
+        List<String> rows =
+                List.of("1700000000003,cookie:c:1,7", "1700000000001,login:u,7", "1700000000002,cookie:c:1,7");
 
-        assertThat(read(List.of("1700000000001,cookie:c:1,7", "1700000000003,login:u,7", "1700000000002,cookie:c:1,7")))
-                .containsExactly("login:u legacy:7 @1700000000003", "login:u cookie:c:1 @1700000000002");
+        assertThat(read(rows))
+                .containsExactly("login:u @1700000000001", "login:u legacy:7", "login:u cookie:c:1 @1700000000001");
+
+        tenant.profiles.add(List.of("login:u"));
+        assertThat(read(rows))
+                .containsExactly("login:u @1700000000001", "login:u legacy:7", "login:u cookie:c:1 @1700000000003");
+    }
+
+    @Test
+    void noPairGoesAroundARetraction() throws IOException {
+        tenant.profiles.addAll(List.of(List.of("login:u", "email:u@x.org"), List.of("cookie:c", "device:d")));
+        List<String> rows = List.of("g1,login,u", "g1,device,d");
+        assertThat(read(rows)).containsExactly("login:u device:d");
+
+        tenant.retracted.add(List.of("email:u@x.org", "cookie:c"));
+        assertThat(read(rows)).containsExactly("device:d");
+    }
+
+    @Test
+    void theAnchorIsWhatExpiresLast() throws IOException {
+        header = "ts,value,id";
+        typeColumn = null;
+        alias = "legacy";
+        cutOffs = Map.of("cookie", 1700000000005L, "phone", 1700000000005L);
+
+        assertThat(read(List.of(
+                        "1700000000001,phone:+14155552671,7", "1700000000006,cookie:a,7", "1700000000009,cookie:b,7")))
+                .contains("cookie:b legacy:7 @1700000000005");
+    }
+
+    @Test
+    void theReportHasEveryGroupThatLostARow() throws IOException {
+        header = "id,type,value,ts";
+        tenant.profiles.addAll(List.of(List.of("login:a"), List.of("login:b"), List.of("login:c")));
+
+        read(List.of(
+                "g1,login,a,",
+                "g1,login,a,soon",
+                "g2,login,b,",
+                "g2,email,b@x.org,soon",
+                "g3,login,c,",
+                "g3,a+b,c,",
+                "g4,cookie,d,soon"));
+
+        assertThat(report.lines().skip(1).map(line -> line.replaceFirst("^([^,]*,[^,]*),.*", "$1")))
+                .containsExactlyInAnyOrder("g2,split", "g3,split", "g4,left_out");
+        assertThat(report).contains("line 5 was refused");
     }
 
     @Test
@@ -304,11 +405,12 @@ class GroupedRowsTest {
                 new Normalisation("US", true),
                 Map.of("login", 1, "email", 5, "phone", 5, "card", 2),
                 1_000,
-                List.of("legacy"));
+                new Ranking(List.of("phone", "device", "cookie", "address_id"), List.of("legacy"), true),
+                cutOffs);
         List<String> links = new ArrayList<>();
         try (var rows = new PartRows(new Formats(
                         UTF_8, options, EventFormat.NATIVE, null, null, _ -> Targets.SHOP, Set.of(), _ -> {}));
-                var groups = new GroupedRows(new ExternalSort(1_000), _ -> terms, alias, false);
+                var groups = new GroupedRows(new ExternalSort(1_000), _ -> terms, alias);
                 var sightings = new Sightings()) {
             rows.include(file.toString());
             groups.include(rows);
@@ -325,14 +427,21 @@ class GroupedRowsTest {
                             false,
                             () -> {})),
                     rows);
-            for (Row row = groups.next(); row != null; row = groups.next()) {
-                links.add(
-                        row instanceof Row.Link link
-                                ? String.join(" ", link.identifiers())
-                                        + (link.event().ts() == 0
-                                                ? ""
-                                                : " @" + link.event().ts())
-                                : row.line() + " " + ((Row.Unusable) row).code());
+            objectionsToColumn = groups.objectionsTo("id");
+            var written = new StringWriter();
+            new GroupReport(groups, _ -> tenant, false, written).write(() -> {});
+            report = written.toString();
+            for (Table stage : GroupLinks.inStages(groups, _ -> tenant, false)) {
+                stage.rewind();
+                for (Row row = stage.next(); row != null; row = stage.next()) {
+                    links.add(
+                            row instanceof Row.Link link
+                                    ? String.join(" ", link.identifiers())
+                                            + (link.event().ts() == 0
+                                                    ? ""
+                                                    : " @" + link.event().ts())
+                                    : row.line() + " " + ((Row.Unusable) row).code());
+                }
             }
         }
         return links;

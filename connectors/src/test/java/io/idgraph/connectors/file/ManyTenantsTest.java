@@ -55,7 +55,7 @@ class ManyTenantsTest {
         };
 
         try (PartRows rows = rows("slow,7,a@x.org\n".repeat(31_000) + "fast,7,b@x.org\nslow,8,c@x.org\n")) {
-            new Importer(sender, () -> {}, outcome).run(rows);
+            new Importer(sender, () -> {}, outcome).run(List.of(rows));
         }
 
         assertThat(lines)

@@ -184,11 +184,14 @@ class MisleadingFilesTest {
                 2,
                 i -> "{\"userId\":7,\"context\":{\"brand\":%1$d},\"traits\":{\"email\":\"a%1$d@x.org\"}}".formatted(i));
 
-        assertThat(FileCheck.run(List.of(new Brands("shop")), segment(lines)))
+        assertThat(FileCheck.run(
+                        List.of(new Brands("shop", new Fields.InJson(Set.of()), new Sightings())), segment(lines)))
                 .singleElement()
                 .asString()
                 .contains("--ignore 'context.brand'");
-        assertThat(FileCheck.run(List.of(new Brands("shop")), segment(lines, "context.brand")))
+        assertThat(FileCheck.run(
+                        List.of(new Brands("shop", new Fields.InJson(Set.of()), new Sightings())),
+                        segment(lines, "context.brand")))
                 .isEmpty();
     }
 
@@ -284,7 +287,11 @@ class MisleadingFilesTest {
 
     private static List<String> objections(CsvRows rows) throws IOException {
         return FileCheck.run(
-                List.of(new ZeroedIds(rows.header()), new StaffLogins(rows.header()), new Brands("shop")), rows);
+                List.of(
+                        new ZeroedIds(rows.header()),
+                        new StaffLogins(rows.header()),
+                        new Brands("shop", new Fields.InJson(Set.of()), new Sightings())),
+                rows);
     }
 
     private static CsvRows csv(String file) throws IOException {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -199,14 +200,19 @@ class SameVerdictTest {
         assertThat(objections(lines, Format.SEGMENT, "")).anyMatch(it -> it.contains("staff"));
     }
 
-    @Test
-    void aSecondSystemIsFoundAmongTheHighestNumbersToo() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"bu, 'Li,Wei', several people", "brand, 'Ines,Costa', among businesses"})
+    void aFewSharedIdsAreFoundInAFileOfAnySize(String column, String name, String objection) throws IOException {
         String file = csv(
-                "user_id,email,own,first_name,last_name",
-                25_010,
-                i -> "%d,%s,,%s".formatted(i < 25_000 ? i : i - 10, email(i), i < 25_000 ? "Ines,Costa" : "Li,Wei"));
+                "user_id,email,own,first_name,last_name," + column,
+                110_005,
+                i -> "%d,%s,,%s"
+                        .formatted(i < 110_000 ? i : i - 5, email(i), i < 110_000 ? "Ines,Costa,a" : name + ",b"));
 
-        assertThat(objections(file, Format.CSV, "card")).anyMatch(it -> it.contains("several people"));
+        assertThat(objections(file, Format.CSV, "card"))
+                .singleElement()
+                .asString()
+                .contains(objection, "login:109995");
     }
 
     @Test
@@ -310,8 +316,7 @@ class SameVerdictTest {
                 ? new CsvRows(text, new TableOptions(null, choice, TableOptions.DEFAULT.times()), Targets.SHOP)
                 : new JsonLines(text, EventFormat.valueOf(format.name()), Targets.SHOP);
         Fields fields = rows instanceof CsvRows csv ? csv.header() : new Fields.InJson(Set.of());
-        LoginSample.Known known =
-                (ids, _) -> ids.stream().map(SameVerdictTest::profileOf).toList();
+        Known known = (ids, _) -> ids.stream().map(SameVerdictTest::profileOf).toList();
         return FileCheck.run(
                 List.of(new AllChecks(
                         "shop", fields, new Sightings(), known, () -> true, _ -> true, false, () -> wasPartial = true)),

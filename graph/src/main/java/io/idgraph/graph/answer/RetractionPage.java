@@ -9,8 +9,6 @@ import java.util.stream.Stream;
 
 /** The retracted pairs of some identifiers, in one stretch of the pair table. */
 public record RetractionPage(List<List<Identifier>> pairs, long nextKey) {
-    public static final RetractionPage START = new RetractionPage(List.of(), 0);
-
     public static RetractionPage read(ByteReader in) {
         return new RetractionPage(in.list(pair -> pair.list(Identifier::read)), in.varint());
     }

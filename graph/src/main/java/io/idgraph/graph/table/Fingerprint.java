@@ -59,7 +59,8 @@ public record Fingerprint(long key, long digest) {
 
     @Override
     public String toString() {
-        return PREFIX + HexFormat.of().toHexDigits(key, 2 * KEY_BYTES)
+        return PREFIX
+                + HexFormat.of().toHexDigits(key, 2 * KEY_BYTES)
                 + HexFormat.of().toHexDigits(digest);
     }
 

@@ -38,7 +38,7 @@ final class AuditTrail {
     private static final String REFUSED = "refused";
     private static final String FORBIDDEN = "forbidden";
     private static final Set<String> AUDITED_READS = Set.of("export", "getSubject", "readLog", "readRemains");
-    private static final String POSTED_READ = "readChangesAcrossTenants";
+    private static final Set<String> POSTED_READS = Set.of("readChangesAcrossTenants", "listRetractions");
     private static final Set<String> WITH_TENANT_IN_BODY = Set.of("beginRestore", "backUpNow");
 
     /** The first counts towards the call's time. The second fits between its end and the 8 seconds that are promised. */
@@ -63,7 +63,7 @@ final class AuditTrail {
     private static boolean covers(Route route, String operation) {
         return route.isGet()
                 ? AUDITED_READS.contains(operation)
-                : !route.kind().isQuick() && !operation.equals(POSTED_READ);
+                : !route.kind().isQuick() && !POSTED_READS.contains(operation);
     }
 
     /** For a call that is turned away by its head. */

@@ -1,12 +1,15 @@
 package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.graph.answer.RetractionPage;
 import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.Response;
 import java.io.IOException;
@@ -18,14 +21,42 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** All that a tenant keeps on one person. */
+/** All that a tenant keeps on one person, and the retracted pairs of many. */
 record SubjectCalls(Tenants tenants) {
     record Kept(Subject subject, RetractionPage retracted) {}
 
     private static final int SEARCHES_MAX = 2;
+    private static final int ENDS_MAX = 1_000;
+    private static final int ENDS_BYTES_MAX = 1 << 20;
 
     List<Route> routes() {
-        return List.of(Route.get(Route.TENANT + "/subject", Access.READ, tenants.withSpelling(this::subject)));
+        return List.of(
+                Route.get(Route.TENANT + "/subject", Access.READ, tenants.withSpelling(this::subject)),
+                Route.post(Route.TENANT + "/retractions", Access.READ, tenants.withSpelling(this::retractions))
+                        .as(Route.Kind.READ)
+                        .withBodyUpTo(ENDS_BYTES_MAX));
+    }
+
+    /** One walk of the pair table serves any number of people. */
+    private CompletableFuture<Response> retractions(Call call, Tenant spelling) {
+        JsonNode texts = JsonBody.read(call, List.of("identifiers")).path("identifiers");
+        JsonBody.require(
+                texts.isArray()
+                        && texts.size() <= ENDS_MAX
+                        && texts.valueStream().allMatch(JsonNode::isTextual),
+                "identifiers must be an array of at most " + ENDS_MAX + " strings");
+        Normaliser normaliser = spelling.normaliser();
+        List<Identifier> ends = texts.valueStream()
+                .map(text -> normaliser.parse(text.textValue()))
+                .toList();
+        long fromKey = call.number("cursor", 0, 0);
+        JsonBody.require(fromKey < Keys.END, "cursor must be one that an earlier page gave");
+        return tenants.onLoop(
+                        call, (service, tenant) -> service.retractions(tenant, ends, fromKey, IdentityService.LATEST))
+                .thenApply(page -> Response.json(json -> {
+                    write(json, page);
+                    json.writeStringField("cursor", page.isLast() ? null : Long.toString(page.nextKey()));
+                }));
     }
 
     private CompletableFuture<Response> subject(Call call, Tenant spelling) {
@@ -37,7 +68,8 @@ record SubjectCalls(Tenants tenants) {
                             tenant, from, least -> service.read(tenant, Query.subject(asked), least), Subject::asOf);
                     return read.apply(atLeast)
                             .thenCompose(found -> new Search(
-                                            seen -> service.retractions(tenant, endsOf(seen, asked), seen.asOf()), read)
+                                            seen -> service.retractions(tenant, endsOf(seen, asked), 0, seen.asOf()),
+                                            read)
                                     .after(found, SEARCHES_MAX));
                 })
                 .thenApply(SubjectCalls::answer);

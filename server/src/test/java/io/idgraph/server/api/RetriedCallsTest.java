@@ -346,7 +346,7 @@ class RetriedCallsTest {
         paths.properties()
                 .forEach(route -> route.getValue().properties().forEach(method -> {
                     if (route.getKey().matches("/v1/(events|tenants/.*)")
-                            && !route.getKey().endsWith("/resolve")
+                            && !route.getKey().matches(".*/(resolve|retractions)")
                             && !method.getKey().equals("get")) {
                         assertThat(method.getValue().get("parameters").toString())
                                 .as(route.getKey())

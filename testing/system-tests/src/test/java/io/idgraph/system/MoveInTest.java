@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -88,6 +89,58 @@ class MoveInTest {
         assertThat(tenant.info().identifiers()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aCutOverUndoesNoErasureRetractionOrHold(int partitions) throws IOException {
+        String name = "cut-over-" + partitions;
+        Tenant tenant =
+                SharedCluster.newTenant(name, Map.of("partitions", partitions, "alias_types", List.of("legacy")));
+        long erasedAt = System.currentTimeMillis();
+        String table = """
+                profile_id,type,value,ts
+                B1,user_id,ann,1700000000000
+                B1,cookie,anns,%1$d
+                B2,user_id,bob,%1$d
+                B2,cookie,strangers,%1$d
+                B3,user_id,cy,%1$d
+                B3,cookie,held,%1$d
+                B4,cookie,dees,%1$d
+                """;
+        importing(table.formatted(1700000000000L), "-t", name, "--alias=legacy").succeeded();
+        long later = erasedAt + 3_600_000;
+        tenant.send(List.of(
+                Event.erase("1", "login:ann"),
+                Event.erase("2", "cookie:dees"),
+                Event.unlink("3", "login:bob", "cookie:strangers"),
+                new Event("hold", "4", null, List.of("login:cy", "cookie:held")),
+                Event.link(later, "cookie:anns"),
+                Event.link(later, "cookie:strangers", "device:strangers"),
+                Event.link(later, "cookie:bobs")));
+        String more = "B2,device,strangers,%1$d\nB2,cookie,bobs,%1$d\nB2,cookie,new,%1$d\n";
+
+        importing((table + more).formatted(later), "-t", name, "--alias=legacy").succeeded();
+
+        assertThat(tenant.resolveAll(List.of("login:ann", "legacy:B1", "legacy:B4"), false))
+                .allMatch(Optional::isEmpty);
+        assertThat(membersOf(tenant, "login:bob"))
+                .containsExactlyInAnyOrder("login:bob", "legacy:B2", "cookie:bobs", "cookie:new");
+        assertThat(membersOf(tenant, "login:cy")).containsExactlyInAnyOrder("login:cy", "legacy:B3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "1700000000000"})
+    void importingAgainCanConfirmASecondEmail(String ts) throws IOException {
+        String name = "confirm-group" + ts;
+        Tenant tenant = SharedCluster.newTenant(name, Map.of());
+        String table = "profile_id,type,value,ts\nB1,email,a@x.org,%1$s\nB1,email,b@x.org,%1$s\n".formatted(ts);
+        importing(table, "-t", name).succeeded();
+        assertThat(membersOf(tenant, "email:a@x.org")).hasSize(1);
+
+        importing(table, "-t", name, "--confirmed").succeeded();
+
+        assertThat(membersOf(tenant, "email:a@x.org")).hasSize(2);
+    }
+
     @Test
     void eachTenantHasItsOwnGroups() throws IOException {
         Tenant a = SharedCluster.newTenant("groups-a", Map.of());
@@ -113,6 +166,13 @@ class MoveInTest {
 
         assertThat(run.err()).contains("Skipping the log's policies");
         assertThat(copy.info().identifiers()).isEqualTo(2);
+    }
+
+    private static List<String> membersOf(Tenant tenant, String identifier) {
+        return tenant.resolveAll(List.of(identifier), true)
+                .getFirst()
+                .orElseThrow()
+                .identifiers();
     }
 
     private Run importing(String table, String... options) throws IOException {

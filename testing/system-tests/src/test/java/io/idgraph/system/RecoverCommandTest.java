@@ -40,7 +40,7 @@ class RecoverCommandTest {
                 .keepKeys(true)) {
             cluster.up(LocalCluster.FOUNDERS);
             Tenant shop = cluster.client().tenant("shop");
-            shop.put(Map.of("partitions", 3));
+            shop.put(Map.of("partitions", 3, "alias_types", List.of("legacy")));
             run("backup", "set", directory.resolve("archive").toString()).succeeded();
             sendPeople(shop, 0);
             run("backup", "now").succeeded();
@@ -80,11 +80,9 @@ class RecoverCommandTest {
                             .out())
                     .hasLineCount(1);
 
-            run("tenant", "create", "reloaded").succeeded();
-            try (Stream<Path> files = Files.list(directory.resolve("remains"))) {
-                files.forEach(
-                        file -> run("import", "-t", "reloaded", file.toString()).succeeded());
-            }
+            run("tenant", "create", "reloaded", "--alias-types", "legacy").succeeded();
+            run("import", "-t", "reloaded", directory.resolve("remains").toString())
+                    .succeeded();
             assertThat(membersIn(export("reloaded"))).containsExactlyInAnyOrderElementsOf(membersIn(early));
         }
     }
@@ -95,6 +93,8 @@ class RecoverCommandTest {
                 .flatMap(i -> Stream.of(
                         Event.link(1, "login:u" + i, "email:u" + i + "@example.org"),
                         Event.link(1, "login:u" + i, "cookie:c" + i),
+                        Event.link(1, "login:u" + i, "legacy:b" + i),
+                        Event.link(2, "cookie:c" + i, "legacy:b" + i),
                         Event.link(1, "login:u" + i, "cookie:sold" + i),
                         Event.unlink("u" + i, "login:u" + i, "cookie:sold" + i).at(2)))
                 .toList());
