@@ -176,6 +176,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [misleading-inputs](misleading-inputs.md): inputs that look sound and merge strangers.
 - [warehouse-files](warehouse-files.md): folders, many tenants and a flat export.
 - [moving-in](moving-in.md): Parquet, other systems' profiles, and a faster import.
+- [import-invents-no-sighting](import-invents-no-sighting.md): how an old profile's links are dated.
 - [parquet-library](parquet-library.md): why parquet-java reads Parquet, and a comparison with Arrow.
 - [aliases](aliases.md): old profile IDs that keep resolving.
 - [client-connections](client-connections.md): the Java client's own connections.

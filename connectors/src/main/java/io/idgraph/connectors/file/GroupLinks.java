@@ -72,12 +72,14 @@ public final class GroupLinks implements Table {
     @Override
     public @Nullable Row next() {
         Placed next = areAnchors ? null : groups.nextRefused();
-        while (next == null && (next = rows.poll()) == null) {
+        next = next != null ? next : rows.poll();
+        while (next == null) {
             List<OldProfile> some = groups.nextGroups(IDENTIFIERS_AT_ONCE);
             if (some.isEmpty()) {
                 return null;
             }
             add(some);
+            next = rows.poll();
         }
         part = next.part();
         return next.row();

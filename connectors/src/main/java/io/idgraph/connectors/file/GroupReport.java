@@ -20,6 +20,8 @@ import java.util.function.Function;
  * would not do: a later group may meet it, and a second import changes nothing.
  */
 public final class GroupReport {
+    private static final int IDENTIFIERS_AT_ONCE = 10 * Known.LOOKUPS_PER_CALL;
+
     /** The first that applies. */
     enum Outcome {
         LEFT_OUT,
@@ -52,7 +54,9 @@ public final class GroupReport {
         writeLine("tenant", "old_profile", "outcome", "profile_id", "detail");
         try (var byProfile = new ExternalSort()) {
             groups.rewind();
-            for (List<OldProfile> some; !(some = groups.nextGroups(Known.LOOKUPS_PER_CALL * 9 / 10)).isEmpty(); ) {
+            for (var some = groups.nextGroups(IDENTIFIERS_AT_ONCE);
+                    !some.isEmpty();
+                    some = groups.nextGroups(IDENTIFIERS_AT_ONCE)) {
                 lookUp(some, byProfile);
                 afterEachCall.run();
             }

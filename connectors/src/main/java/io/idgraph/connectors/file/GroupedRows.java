@@ -178,12 +178,17 @@ public final class GroupedRows implements Closeable {
     List<OldProfile> nextGroups(int identifiers) {
         List<OldProfile> some = new ArrayList<>();
         long size = 0;
-        for (OldProfile group; size < identifiers && (group = nextGroup()) != null; size += 1 + group.size()) {
+        while (size < identifiers) {
+            OldProfile group = nextGroup();
+            if (group == null) {
+                break;
+            }
             if (!some.isEmpty() && !some.getFirst().tenant.equals(group.tenant)) {
                 groups.addFirst(group);
                 break;
             }
             some.add(group);
+            size += 1 + group.size();
         }
         return some;
     }

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * looks just like one in which {@code ada@shop.com} was cut to {@code ada@shop.co}, which may be somebody else's.
  */
 public final class LastRows implements Table {
-    private static final String PROBLEM =
-            "the file ends without a line break, in %s, %s; is it cut short? If it is whole, add a line break";
-
     private static final String JOINS_ANOTHER = "which may be somebody else's";
 
     private record Key(String tenant, String identifier) {}
@@ -89,7 +86,10 @@ public final class LastRows implements Table {
         for (Doubt doubt : byPart.values()) {
             String reason = reasonToHold(doubt, tenants.apply(doubt.row.tenant()));
             String last = doubt.row.identifiers().getLast();
-            doubt.problem = reason == null ? null : PROBLEM.formatted(last.substring(last.indexOf(':') + 1), reason);
+            doubt.problem = reason == null
+                    ? null
+                    : "the file ends without a line break, in %s, %s; is it cut short? If it is whole, add a line break"
+                            .formatted(last.substring(last.indexOf(':') + 1), reason);
         }
     }
 

@@ -18,7 +18,8 @@ import org.apache.commons.io.input.BOMInputStream;
 public final class TextFile {
     static final int HEAD_CHARS = 1 << 16;
     static final int ROW_CHARS_MAX = 1 << 20;
-    static final String WRONG_ENCODING = "the text is not in the expected encoding; name it with --encoding";
+    static final String WRONG_ENCODING =
+            "the text is not in the expected encoding; for CSV or JSON, name it with --encoding";
 
     /** What our decoder puts in place of bytes that it cannot read. No text file has it. */
     private static final String UNDECODABLE = "\0";

@@ -1,0 +1,40 @@
+# A table of profiles has no sightings of pairs
+
+## The problem
+
+A row of an old system's table says that one identifier was last seen at some time, and belongs to a group. The rules take a link
+for a sighting of its pairs. So a star of links, dated by its rows, [undid erasures and retractions](bugs/import-cut-over-revives-erased.md).
+But a link needs a recent time too, or a horizon leaves its cookie out, and logins often have an old time or none.
+
+## Options
+
+These were reasoned through against the rules. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Date a pair by the earlier of its two rows | Both may have been seen since, apart. With expiry, a fresh cookie beside an old login is lost |
+| Send every pair as `unsure` | That stops at a retraction, but passes a floor and tries a held pair again |
+| Pairs at time 0, and each member alone at its own | Horizons drop the pairs. A suppressed person's new phone gets a profile |
+| Never merge two profiles that the tenant has | It splits everybody if live events or another table came first |
+| Ask `subject` for each group that spans profiles | Each call walks all retractions, and leaves an access request in the audit |
+| **Ask the tenant, in batches** | Chosen |
+
+## What is sent
+
+Anchors of groups with times go first, alone and at their own times. The members are then looked up, and each gives one event.
+
+| The member is | Event |
+|---|---|
+| New, and the anchor stands | The pair, `unsure`, at the member's time |
+| New, and the anchor is missing | The pair, no later than the anchor's time, so that its floor or suppression applies |
+| In the anchor's profile, or in one that a retraction parts from it | The member alone |
+| In another profile, or the alias | The pair, at the earliest time that the horizons let pass. That is no news to a held pair |
+
+`--confirmed` keeps the row's time for emails and phones, since the user vouches for those pairs. A tenant that was empty is asked only
+for anchors. A write key can ask nothing, so it gets the second line throughout.
+
+`POST T/retractions` is the walk that `subject` makes, for 1,000 identifiers and with a cursor. Nodes exchange no new message for it.
+
+## What is left
+
+Two groups that share a new identifier can still connect two parted profiles, as two live links could.
