@@ -8,6 +8,7 @@ import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
 import io.idgraph.graph.policy.Strength;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Partners;
@@ -119,6 +120,11 @@ public final class End implements Party {
     @Override
     public Member phone() {
         return Member.phoneOf(profile());
+    }
+
+    @Override
+    public FirstClaim firstClaim() {
+        return FirstClaim.on(profile());
     }
 
     public long age() {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.policy;
 
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -27,6 +28,7 @@ public final class Limits {
     private final int maxSize;
     private final TypeLimit[] typeLimits;
     private final WeakTypes weakTypes;
+    private final long laterDaysUntil;
     private final WeakJoins weakJoins;
     private final List<String> aliasTypes;
     private final boolean hasAliasTypes;
@@ -43,6 +45,7 @@ public final class Limits {
                         limit.getValue()))
                 .toArray(TypeLimit[]::new);
         weakTypes = new WeakTypes(edition, policy.weakTypes(), policy.hashedEmails());
+        laterDaysUntil = edition.isAtLeast(Edition.SEVENTH) ? policy.fifthEditionUntil() : 0;
         weakJoins = policy.weakJoins();
         aliasTypes = policy.aliasTypes();
         hasAliasTypes = !aliasTypes.isEmpty();
@@ -62,6 +65,11 @@ public final class Limits {
     /** The one by which the rules choose anchors and owners. */
     public Ranking ranking() {
         return Ranking.DEFAULT;
+    }
+
+    /** Whether the tenant has left, for the seventh edition or a later one, rules under which a later day confirmed pairs. */
+    public boolean mayHaveConfirmedByDays(long mark) {
+        return laterDaysUntil != 0 && mark <= laterDaysUntil + Event.AHEAD_MILLIS_MAX;
     }
 
     public WeakJoins weakJoins() {

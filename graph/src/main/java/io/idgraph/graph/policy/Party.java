@@ -1,6 +1,7 @@
 package io.idgraph.graph.policy;
 
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Tally;
@@ -25,4 +26,7 @@ public interface Party {
 
     /** See {@link Member#phoneOf}. Only the sixth edition may ask. */
     Member phone();
+
+    /** Nobody has one before the seventh edition. */
+    FirstClaim firstClaim();
 }

@@ -48,6 +48,17 @@ public final class Ranking implements Comparator<Identifier> {
                 : Boolean.compare(isOfOwnType(one, offset), isOfOwnType(other, otherOffset));
     }
 
+    /** Whether two policies can rank these in different orders. Neither may be an alias. */
+    public static boolean dependsOnPolicy(byte[] one, int offset, byte[] other, int otherOffset) {
+        Role role = Role.of(one, offset);
+        Role rival = Role.of(other, otherOffset);
+        return (role == Role.OWN_TYPE || rival == Role.OWN_TYPE) && isRankedByPolicy(role) && isRankedByPolicy(rival);
+    }
+
+    private static boolean isRankedByPolicy(Role role) {
+        return role != Role.LOGIN && role != Role.BROWSER;
+    }
+
     private static boolean isOfOwnType(byte[] packed, int offset) {
         return Role.of(packed, offset) == Role.OWN_TYPE;
     }

@@ -36,8 +36,11 @@ public final class History {
     /** An email was held apart from this login as unconfirmed, or this email from a login that had none. */
     public static final long HELD_EMAIL = 1L << 62;
 
-    /** The same for a phone. Before the sixth edition only a login has it. */
+    /** The same for a phone. Before the sixth edition only a login has it. From the seventh, also one that has had a phone. */
     public static final long HELD_PHONE = 1L << 63;
+
+    /** This phone has been in its match's profile. It has the bit that only a login needs for {@link #LOST_EMAIL}. */
+    public static final long WAS_WITH_MATCH = LOST_EMAIL;
 
     private static final long HELD = DISTRUSTS_MATCH | LOST_EMAIL | HELD_EMAIL | HELD_PHONE;
     /** In the stored form those four follow the other flags. */
@@ -98,6 +101,10 @@ public final class History {
     /** The first match stays, so this leaves one alone. */
     public static long withMatch(long history, long age) {
         return hasMatch(history) ? history : history | (age + 1) << MATCH_SHIFT;
+    }
+
+    public static long withNewMatch(long history, long age) {
+        return withMatch(history ^ matchIn(history) << MATCH_SHIFT, age);
     }
 
     public static long withoutMatch(long history, long age) {

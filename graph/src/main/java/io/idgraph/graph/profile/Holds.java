@@ -29,6 +29,7 @@ public final class Holds {
     private long heldEnds;
     private long cutEnds;
     private int intactMembers;
+    private int claimedMembers;
     private int membersWithOwnSplit;
     private long waitingEnds;
     private long contentBytes;
@@ -78,6 +79,15 @@ public final class Holds {
     /** How many members may have an intact pair. */
     int intactMembers() {
         return intactMembers;
+    }
+
+    /** How many have {@link Claimants}, with those of a twin. */
+    int claimedMembers() {
+        return claimedMembers;
+    }
+
+    Claimants claimantsOf(int member) {
+        return stored(member) instanceof Partners partners ? partners.claimants() : Claimants.NONE;
     }
 
     /** Whether a member has brought a split along from another profile. */
@@ -153,6 +163,7 @@ public final class Holds {
         heldEnds = 0;
         cutEnds = 0;
         intactMembers = 0;
+        claimedMembers = 0;
         membersWithOwnSplit = 0;
         waitingEnds = 0;
         contentBytes = 0;
@@ -199,6 +210,7 @@ public final class Holds {
             case Partners partners -> {
                 cutEnds += sign * partners.get(Partners.Count.CUTS);
                 intactMembers += partners.get(Partners.Count.INTACT_SINCE) == 0 ? 0 : sign;
+                claimedMembers += partners.claimants().isEmpty() ? 0 : sign;
                 membersWithOwnSplit += partners.get(Partners.Count.OWN_SPLIT) == 0 ? 0 : sign;
             }
             case UnlinkedPairs former -> waitingEnds += sign * (former.cuts() + former.reservations());

@@ -13,7 +13,7 @@ import java.util.List;
  * cannot be searched by one end. So the member <i>lists</i> its first few held partners, and <i>files</i> the others in
  * numbered pages of another table.
  *
- * <p>It is stored as a varint with a bit for each number that is not 0, those numbers, the list and the arrivals.
+ * <p>It is stored as a varint with a bit for each number that is not 0, those numbers, the list, the arrivals and any claimants.
  */
 public final class Partners implements MemberHolds {
     /** The ordinals are stored. */
@@ -59,20 +59,25 @@ public final class Partners implements MemberHolds {
     private static final int COUNTS = Count.values().length;
     private static final int OBJECT_BYTES = 56 + Long.BYTES * COUNTS;
 
-    public static final Partners NONE = new Partners(new long[COUNTS], new byte[0], Arrivals.NONE);
+    /** Follows the bits of the numbers. */
+    private static final int HAS_CLAIMANTS = 1 << COUNTS;
+
+    public static final Partners NONE = new Partners(new long[COUNTS], new byte[0], Arrivals.NONE, Claimants.NONE);
 
     private final long[] counts;
     private final byte[] list;
     private final Arrivals arrivals;
+    private final Claimants claimants;
 
-    private Partners(long[] counts, byte[] list, Arrivals arrivals) {
+    private Partners(long[] counts, byte[] list, Arrivals arrivals, Claimants claimants) {
+        this.claimants = claimants;
         this.counts = counts;
         this.list = list;
         this.arrivals = arrivals;
     }
 
     static Partners of(UnlinkedPairs former) {
-        return new Partners(NONE.counts, former.heldList(), former.arrivals())
+        return new Partners(NONE.counts, former.heldList(), former.arrivals(), Claimants.NONE)
                 .edit()
                 .add(Count.PARTNERS, former.partners())
                 .add(Count.HELD, former.held())
@@ -114,6 +119,10 @@ public final class Partners implements MemberHolds {
         return arrivals;
     }
 
+    Claimants claimants() {
+        return claimants;
+    }
+
     @Override
     public int listBytes() {
         return list.length;
@@ -121,7 +130,7 @@ public final class Partners implements MemberHolds {
 
     @Override
     public int heapBytes() {
-        return OBJECT_BYTES + list.length + arrivals.heapBytes();
+        return OBJECT_BYTES + list.length + arrivals.heapBytes() + claimants.heapBytes();
     }
 
     public Editor edit() {
@@ -131,6 +140,7 @@ public final class Partners implements MemberHolds {
     boolean isLike(Partners other) {
         return Arrays.equals(counts, other.counts)
                 && Arrays.equals(list, other.list)
+                && claimants.equals(other.claimants)
                 && arrivals.isEmpty()
                 && other.arrivals.isEmpty();
     }
@@ -138,13 +148,15 @@ public final class Partners implements MemberHolds {
     static Partners read(ByteReader in) {
         long[] counts = new long[COUNTS];
         int present = in.smallVarint();
+        boolean hasClaimants = (present & HAS_CLAIMANTS) != 0;
+        present &= ~HAS_CLAIMANTS;
         if (present >>> COUNTS != 0) {
             throw new MalformedException("a profile record has an unknown count");
         }
         for (; present != 0; present &= present - 1) {
             counts[Integer.numberOfTrailingZeros(present)] = in.varint();
         }
-        return new Partners(counts, in.blob(), Arrivals.read(in));
+        return new Partners(counts, in.blob(), Arrivals.read(in), hasClaimants ? Claimants.read(in) : Claimants.NONE);
     }
 
     @Override
@@ -153,11 +165,14 @@ public final class Partners implements MemberHolds {
         for (int i = 0; i < COUNTS; i++) {
             present |= counts[i] == 0 ? 0 : 1 << i;
         }
-        out.varint(present);
+        out.varint(present | (claimants.isEmpty() ? 0 : HAS_CLAIMANTS));
         for (; present != 0; present &= present - 1) {
             out.varint(counts[Integer.numberOfTrailingZeros(present)]);
         }
         arrivals.writeTo(out.blob(list));
+        if (!claimants.isEmpty()) {
+            claimants.writeTo(out);
+        }
     }
 
     /** Makes a changed copy. It must not be used after {@link #done}. */
@@ -165,11 +180,13 @@ public final class Partners implements MemberHolds {
         private final long[] counts;
         private byte[] list;
         private Arrivals arrivals;
+        private Claimants claimants;
 
         private Editor(Partners start) {
             counts = start.counts.clone();
             list = start.list;
             arrivals = start.arrivals;
+            claimants = start.claimants;
         }
 
         public long get(Count count) {
@@ -193,6 +210,11 @@ public final class Partners implements MemberHolds {
 
         public void noteArrivals(long mark, int more) {
             arrivals = arrivals.with(mark, more);
+        }
+
+        /** Adds one of the pairs by which a person claims the member, or with a negative sign takes one away. */
+        public void countClaim(long person, boolean hadIt, int sign) {
+            claimants = claimants.with(person, hadIt, sign);
         }
 
         /** Adds a held partner. Returns the page in which the caller must file it, or {@link #NOT_FILED}. */
@@ -220,7 +242,7 @@ public final class Partners implements MemberHolds {
         }
 
         public Partners done() {
-            return new Partners(counts, list, arrivals);
+            return new Partners(counts, list, arrivals, claimants);
         }
     }
 }

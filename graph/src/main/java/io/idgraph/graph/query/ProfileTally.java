@@ -6,6 +6,7 @@ import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
 import io.idgraph.graph.policy.Strength;
+import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.Tally;
@@ -35,6 +36,7 @@ public record ProfileTally(
         Map<String, Integer> ownTypes,
         Member person,
         Member phone,
+        FirstClaim firstClaim,
         Map<Identifier, End> ends)
         implements Tally {
     private static final int COUNTS_PER_KIND = 3;
@@ -62,6 +64,11 @@ public record ProfileTally(
         public Member phone() {
             return profile.phone;
         }
+
+        @Override
+        public FirstClaim firstClaim() {
+            return profile.firstClaim;
+        }
     }
 
     public static Finder<ProfileTally> finder(Rounds rounds, Limits limits) {
@@ -71,7 +78,12 @@ public record ProfileTally(
         if (withPhone) {
             question.bool(true);
         }
-        return new Finder<>(rounds, ReadOp.Detail.TALLY, question.toBytes(), in -> read(in, types, withPhone));
+        boolean withClaim = limits.edition().isAtLeast(Edition.SEVENTH);
+        if (withClaim) {
+            question.bool(true);
+        }
+        return new Finder<>(
+                rounds, ReadOp.Detail.TALLY, question.toBytes(), in -> read(in, types, withPhone, withClaim));
     }
 
     static void write(Profile profile, IntList ends, ByteReader question, ByteWriter out) {
@@ -88,6 +100,9 @@ public record ProfileTally(
         if (question.hasMore() && question.bool()) {
             Member.phoneOf(profile).writeTo(out);
         }
+        if (question.hasMore() && question.bool()) {
+            FirstClaim.on(profile).writeTo(out);
+        }
         types.forEach(type -> out.varint(profile.countOwnType(type)));
         out.list(
                 ends,
@@ -95,7 +110,7 @@ public record ProfileTally(
                         .writeTo(to.raw(profile.members().get(end).packed()).varint(profile.splitAt(end))));
     }
 
-    private static ProfileTally read(ByteReader in, List<String> types, boolean withPhone) {
+    private static ProfileTally read(ByteReader in, List<String> types, boolean withPhone, boolean withClaim) {
         ProfileTally tally = new ProfileTally(
                 in.varint(),
                 in.smallVarint(),
@@ -105,6 +120,7 @@ public record ProfileTally(
                 new HashMap<>(),
                 Member.read(in),
                 withPhone ? Member.read(in) : Member.NOBODY,
+                withClaim ? FirstClaim.read(in) : FirstClaim.NONE,
                 new HashMap<>());
         types.forEach(type -> tally.ownTypes.put(type, in.smallVarint()));
         in.list(from -> new End(Identifier.read(from), from.varint(), Member.read(from)))

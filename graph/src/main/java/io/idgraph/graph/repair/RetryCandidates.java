@@ -2,6 +2,7 @@ package io.idgraph.graph.repair;
 
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
 import io.idgraph.graph.profile.LinkFlags;
@@ -11,6 +12,7 @@ import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ProfileTally;
 import io.idgraph.graph.query.ReadOp;
 import io.idgraph.graph.query.Rounds;
+import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.rules.MergeCheck;
 import io.idgraph.graph.state.Claim;
 import java.util.Collection;
@@ -74,16 +76,26 @@ final class RetryCandidates {
         }
         Party a = ofA.party(pair.a());
         Party b = ofB.party(pair.b());
+        boolean isOfAlias = (a.isAlias() || b.isAlias()) && limits.edition().isAtLeast(Edition.SEVENTH);
+        if (isOfAlias && claim.reason() != HoldReason.BLOCKED) {
+            return; // An alias that has been detached waits for a newer link.
+        }
         Pair shown = Pair.of(ofA.shown(pair.a()), ofB.shown(pair.b()));
         boolean inOrder = shown.a().equals(ofA.shown(pair.a()));
-        MergeCheck trial = new MergeCheck(limits, claim, inOrder ? a : b, inOrder ? b : a, ofA.id() != ofB.id());
+        MergeCheck trial = new MergeCheck(
+                limits,
+                claim.withoutGuessedConfirmation(limits),
+                inOrder ? a : b,
+                inOrder ? b : a,
+                ofA.id() != ofB.id(),
+                MergeCheck.Authority.NONE);
         long splitFrom = Objects.requireNonNull(due.get(pair));
         if (splitFrom == DuePairs.UNBLOCKED
                 || (Math.max(ofA.splitAt(pair.a()), ofB.splitAt(pair.b())) >= splitFrom
-                        && trial.reasonToHold(false) == null)) {
+                        && trial.reasonToHold() == null)) {
             taker.accept(new Retry(
                     shown,
-                    claim.is(Claim.CUT),
+                    claim.is(Claim.CUT) || (isOfAlias && claim.linkedUntil() != 0),
                     a.level(limits).orLower(b.level(limits)),
                     claim.is(LinkFlags.DOUBTED),
                     claim.mark(),

@@ -42,17 +42,25 @@ final class Barring {
             noteRedelivery(home, event);
             return all(event); // An operator's decision is no sign that the person has returned.
         }
-        if (event.ignoredTs() != Event.NONE_IGNORED && home.edition().isAtLeast(Edition.FIFTH)) {
+        // Aliases without an anchor count at no delivery, so their time must keep no other link out.
+        boolean mayCount = Anchors.withUnanchored(home.limits(), event, leftOut) != all(event);
+        boolean notesTimes =
+                !home.edition().isAtLeast(Edition.SEVENTH) || Anchors.aliasesOf(home.limits(), event) != all(event);
+        if (notesTimes
+                && event.ignoredTs() != Event.NONE_IGNORED
+                && home.edition().isAtLeast(Edition.FIFTH)) {
             noteIgnoredTime(home, event, event.ignoredTs());
         }
-        // Aliases without an anchor count at no delivery, so their time must keep no other link out.
-        if (Anchors.withUnanchored(home.limits(), event, leftOut) != all(event)
+        if (mayCount
                 && event.hasId()
                 && namesErased(erasures, event)
                 && home.recentLinks().isResent(event)) {
             noteIgnoredTime(home, event, event.ts());
         }
-        if (leftOut != all(event) && home.edition().isAtLeast(Edition.FIFTH) && EventTimes.isFast(event)) {
+        if (notesTimes
+                && leftOut != all(event)
+                && home.edition().isAtLeast(Edition.FIFTH)
+                && EventTimes.isFast(event)) {
             noteTimeInGaps(home, event);
         }
         int ignored = withCompany(event, ignoredBefore(home, event));

@@ -180,11 +180,31 @@ final class Claims {
         if (held != null && home.edition().isAtLeast(Edition.FIFTH)) {
             stored = stored.withMarkWhenHeld(held.markWhenHeld());
         }
-        if (held == null || held.flags() != stored.flags()) {
+        if (home.edition().isAtLeast(Edition.SEVENTH)) {
+            stored = held == null ? stored.with(Claim.VOUCHED, stored.is(LinkFlags.CONFIRMED)) : stored;
+            stored = Places.inLine(a, b, stored, home);
+        }
+        if (held == null || held.flags() != stored.flags() || held.claimant() != stored.claimant()) {
             stored = Objects.requireNonNull(tellEnds(a, b, held, stored, held == null ? 1 : 0, stored.mark()));
         }
         write(a, b, nameOf(a, b), stored.toBytes());
         return stored;
+    }
+
+    /**
+     * For a pair whose confirmation is about to be withdrawn or doubted. Its past takes its mark, so that the links which it
+     * has had cannot confirm it again. The result must then be held or updated.
+     */
+    Claim withConfirmationDated(End a, End b, Claim claim) {
+        if (!claim.is(LinkFlags.CONFIRMED) || !home.edition().isAtLeast(Edition.SEVENTH)) {
+            return claim;
+        }
+        Claim current = inCurrentForm(a, b, claim);
+        PairRecord past = retraction(a, b, current);
+        PairState state = past.isHeld() ? PairState.FORMER : past.state();
+        PairRecord dated = PairRecord.retracted(state, claim.mark(), past.isDoubted());
+        write(a, b, nameOfPast(a, b), Claim.pastEntryOf(dated.withRetractionAt(past.retractedAt())));
+        return current.with(LinkFlags.ONCE_RETRACTED, true);
     }
 
     /** Links a pair whose ends are in one profile by now. */
@@ -277,6 +297,7 @@ final class Claims {
         after.set(Count.PARTNERS, Math.max(after.get(Count.PARTNERS), after.get(Count.HELD)));
         count(after, partner.kind, change.from, -1);
         count(after, partner.kind, change.to, 1);
+        Places.count(end, after, change.from, change.to);
         if (after.get(Count.CUTS) == 0) {
             after.set(Count.INTACT_SINCE, 0);
         } else if (change.from == null && change.to != null && after.get(Count.INTACT_SINCE) == 0) {

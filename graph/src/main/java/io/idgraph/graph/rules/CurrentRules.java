@@ -12,8 +12,10 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.FormerHistory;
+import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Claim;
@@ -49,6 +51,9 @@ final class CurrentRules implements Rulebook {
             upgrade(workspace.draft(i));
         }
         decision.holders().begin(event);
+        for (int i = mayTakeAPhoneAway(event) ? workspace.draftCount() - 1 : -1; i >= 0; i--) {
+            rememberPhones(workspace.draft(i), event.op());
+        }
         if (!event.op().sees() && event.op() != Op.RETRY) { // Of those, only the linker can tell.
             if ((event.op() == Op.UNLINK || event.op() == Op.HOLD)
                     && home.edition().isAtLeast(Edition.FIFTH)) {
@@ -78,6 +83,44 @@ final class CurrentRules implements Rulebook {
             }
             case DETACH -> remover().detach();
         }
+    }
+
+    /** A phone that only an introduction or a reverted link had brought was not hers. */
+    private boolean mayTakeAPhoneAway(EventCursor event) {
+        return home.edition().isAtLeast(Edition.SEVENTH)
+                && switch (event.op()) {
+                    case BLOCK, ERASE, EXPIRE -> true;
+                    case UNLINK, HOLD -> !RevertId.of(event, home.edition()).isOfRevert();
+                    default -> false;
+                };
+    }
+
+    /**
+     * A login counts only the phones that it has named. One that came with her email or card is noted before it can leave,
+     * and not when it comes, which spares the plain links and covers the profiles of earlier editions. A block
+     * notes all her phones, so that none passes for a guest's.
+     */
+    private void rememberPhones(ProfileDraft draft, Op op) {
+        Profile profile = draft.profile;
+        if (profile.count(Kind.LOGIN) == 0 || profile.count(Kind.PHONE) == 0) {
+            return;
+        }
+        int login = profile.seniors().oldest(Seniors.Role.LOGIN);
+        boolean hasNamedNone = History.everPaired(profile.history(login), Kind.PHONE) == 0;
+        if (!hasNamedNone && op != Op.BLOCK) {
+            return;
+        }
+        decision.profiles().willChange(draft);
+        profile.setHistory(login, profile.history(login) | (hasNamedNone ? History.HELD_PHONE : 0));
+        int member = 0;
+        for (int left = profile.count(Kind.PHONE); left > 0; member++) {
+            if (profile.has(member) && profile.members().countsAs(member) == Kind.PHONE) {
+                long history = History.withNewMatch(profile.history(member), profile.age(login));
+                profile.setHistory(member, history | History.WAS_WITH_MATCH);
+                left--;
+            }
+        }
+        decision.work().addEdgesSeen(member);
     }
 
     private void noteEndsOfLinks() {

@@ -10,6 +10,7 @@ import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.IdentifierList;
@@ -77,11 +78,15 @@ final class Cutter {
         forEachPair((a, b) -> {
             Claim claim = claims.of(a, b);
             if (claim != null && claim.is(Claim.CUT)) {
-                claims.hold(a, b, claim, claim.uncut());
+                claims.hold(a, b, claim, parted(a, b, claim.uncut(), id));
             } else if (claim != null && !claim.isHeld()) {
                 retries.noteWaiting(a.draft());
-                Claim held = claim.partedBy(home.position()).with(Claim.DEFERRED, wasDeferred);
-                claims.hold(a, b, claim, isDoubted ? held.with(LinkFlags.DOUBTED, true) : held);
+                Claim held = parted(a, b, claim.partedBy(home.position()).with(Claim.DEFERRED, wasDeferred), id);
+                claims.hold(
+                        a,
+                        b,
+                        claim,
+                        isDoubted ? claims.withConfirmationDated(a, b, held).with(LinkFlags.DOUBTED, true) : held);
                 removeEdge(a, b);
                 if (id.saysFirst() && Joiner.areMatched(a, b)) {
                     trustMatch(a);
@@ -91,6 +96,11 @@ final class Cutter {
         });
         retries.splitAndPassOn();
         steps.once(() -> outcomes.add(Status.APPLIED));
+    }
+
+    /** A revert holds a pair because it may never have been right. */
+    private Claim parted(End a, End b, Claim held, RevertId id) {
+        return isSeventh() && !id.isOfRevert() ? Places.parted(a, b, held) : held.keptFor(FirstClaim.NOBODY);
     }
 
     void unlink(EventCursor event) {
@@ -251,16 +261,22 @@ final class Cutter {
         return home.edition().isAtLeast(Edition.SIXTH);
     }
 
+    private boolean isSeventh() {
+        return home.edition().isAtLeast(Edition.SEVENTH);
+    }
+
     private void cutAllLinks(End blocked) {
         profiles.willChange(blocked.draft());
         Edges edges = blocked.profile().edges();
         Neighbours neighbours = edges.neighbours();
+        long holder = isSeventh() ? Places.holderOf(blocked) : FirstClaim.NOBODY;
         splitter.loosen(blocked);
         steps.repeat(neighbours.degree(blocked.member), i -> {
             End other = neighbourOf(blocked, neighbours.neighbour(blocked.member, i));
             int edge = neighbours.edge(blocked.member, i);
             Claim linked = Claim.of(edges.mark(edge), edges.flags(edge));
             Claim cut = linked.cutBy(home.position());
+            cut = isSeventh() ? Places.suspended(blocked, other, cut, holder, home.limits()) : cut;
             // The rules look at a profile's cuts, and must not see an alias's.
             claims.hold(blocked, other, linked, blocked.isAlias() || other.isAlias() ? cut.uncut() : cut);
             splitter.loosen(other);

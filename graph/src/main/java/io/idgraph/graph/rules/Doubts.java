@@ -13,6 +13,7 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
@@ -34,7 +35,27 @@ final class Doubts {
 
     /** For a new pair. One that a revert has retracted keeps the doubt that it had. */
     boolean include(End a, End b, PairRecord past) {
-        return (past.isDoubted() && home.edition().isAtLeast(Edition.FIFTH)) || bringsAStranger(a, b);
+        return (past.isDoubted() && home.edition().isAtLeast(Edition.FIFTH))
+                || bringsAStranger(a, b)
+                || (home.edition().isAtLeast(Edition.SEVENTH)
+                        && (goesToACardsHolder(a, b) || goesToACardsHolder(b, a)));
+    }
+
+    /** An email or a phone that is held from the link's subject must not go to somebody else who has her card. */
+    private boolean goesToACardsHolder(End contact, End card) {
+        End subject = workspace.end(0);
+        if (!contact.kind.isContact()
+                || card.kind != Kind.OTHER
+                || !subject.kind.isPerson()
+                || !home.limits().confirmsEmails()
+                || contact.equals(subject)
+                || card.sharesProfileWith(subject)
+                || card.sharesProfileWith(contact)
+                || card.profile().count(Kind.LOGIN) + card.profile().count(Kind.EMAIL) == 0) {
+            return false;
+        }
+        Claim claim = claims.of(subject, contact);
+        return claim != null && claim.reason() == HoldReason.UNCONFIRMED;
     }
 
     /** The <i>subject</i> is the link's first identifier, whose own pairs have been handled first. */

@@ -41,7 +41,8 @@ final class Joiner {
     }
 
     /** Links a pair that has passed its trial, and returns its claim. A long merge is left as steps: see {@link #isPaused}. */
-    Claim link(End a, End b, @Nullable Claim before, MergeCheck trial, boolean released) {
+    Claim link(End a, End b, @Nullable Claim before, MergeCheck trial) {
+        boolean released = trial.authority() == MergeCheck.Authority.RELEASE;
         boolean asItWas = !released && trial.returnsAsItWas();
         boolean introduces = !asItWas && !released && trial.isShared();
         Claim claim = asItWas

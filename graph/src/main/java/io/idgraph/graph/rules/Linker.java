@@ -2,32 +2,30 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
 import io.idgraph.graph.draft.End;
-import io.idgraph.graph.draft.IgnoredTimes;
 import io.idgraph.graph.draft.Merger;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Ranking;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
-import io.idgraph.graph.profile.Proof;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.result.Was;
+import io.idgraph.graph.rules.MergeCheck.Authority;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
-import io.idgraph.graph.state.RecentLinks;
 import org.jspecify.annotations.Nullable;
 
 /** The events that try pairs, and so may merge profiles: link, release and retry. */
@@ -39,15 +37,12 @@ final class Linker {
     private final Merger merger;
     private final Joiner joiner;
     private final HubDetector watch;
-    private final IgnoredTimes ignoredTimes;
+    private final News news;
     private final Outcomes.Builder outcomes;
     private final Changes.Writer changes;
     private final Effects.Writer effects;
     private final Work work;
     private final Steps steps;
-    /** Null until it matters, which is seldom. */
-    private @Nullable Boolean isResent;
-
     private boolean anyHeld;
     private boolean anyStale;
     private boolean isEffective;
@@ -68,13 +63,13 @@ final class Linker {
         merger = new Merger(decision);
         joiner = new Joiner(decision, claims, merger);
         watch = new HubDetector(decision);
-        ignoredTimes = new IgnoredTimes(home);
+        news = new News(decision, claims);
     }
 
     /** Applies the event that is in the workspace. */
     void apply(EventCursor event) {
-        isResent = null;
-        anyStale = event.op() == Op.LINK && home.limits().hasAliasTypes() && leaveOutStaleAliases(event);
+        news.beginEvent();
+        anyStale = event.op() == Op.LINK && leaveOutWhatIsNoNews(event);
         if (event.op() != Op.RETRY) {
             merger.seeEnds(event);
         }
@@ -126,26 +121,50 @@ final class Linker {
 
     /** An alias that can link is alone, so its merge never pauses. */
     private void pairWithAnchor(EventCursor event, int alias) {
-        int anchor = anchor();
+        int anchor = anchorOf(event, workspace.end(alias));
         if (anchor >= 0) {
             tryPair(event, Math.min(alias, anchor), Math.max(alias, anchor));
         }
     }
 
-    /** No horizon keeps out an alias that has expired with its anchor, so only a pair that counts may create one. */
-    private boolean leaveOutStaleAliases(EventCursor link) {
+    /** Returns whether it left any identifier out. */
+    private boolean leaveOutWhatIsNoNews(EventCursor link) {
+        boolean bringsBack = News.wouldBringBack(home, link);
         int before = workspace.endCount();
-        for (int i = before - 1; i >= 0; i--) {
+        for (int i = bringsBack || home.limits().hasAliasTypes() ? before - 1 : -1; i >= 0; i--) {
             End end = workspace.end(i);
-            int anchor = !end.exists() && isAlias(end) ? anchor() : -1;
-            if (anchor >= 0
-                    && link.ts()
-                            <= claims.retraction(end, workspace.end(anchor), null)
-                                    .mark()) {
+            if (!end.exists() && (bringsBack || (isAlias(end) && !createsAlias(link, end)))) {
                 workspace.leaveOut(i);
+            } else if (bringsBack && end.differsFromMember()) {
+                end.spellAsMember();
             }
         }
         return workspace.endCount() < before;
+    }
+
+    private boolean createsAlias(EventCursor link, End alias) {
+        int anchor = anchorOf(link, alias);
+        return news.createsAlias(link, alias, anchor < 0 ? null : workspace.end(anchor));
+    }
+
+    /** The policy ranks a tenant's own types, and a redelivery must keep its anchor though the policy has changed. */
+    private int anchorOf(EventCursor event, End alias) {
+        int anchor = anchor();
+        if (anchor < 0 || event.op() != Op.LINK || !home.edition().isAtLeast(Edition.SEVENTH)) {
+            return anchor;
+        }
+        End best = workspace.end(anchor);
+        for (int i = 0; i < workspace.endCount(); i++) {
+            End rival = workspace.end(i);
+            if (i != anchor
+                    && !isAlias(rival)
+                    && Ranking.dependsOnPolicy(best.array, best.offset, rival.array, rival.offset)
+                    && news.hasSeen(event, rival, alias)
+                    && !news.hasSeen(event, best, alias)) {
+                return i;
+            }
+        }
+        return anchor;
     }
 
     /** Its place in the workspace, or -1. */
@@ -175,7 +194,7 @@ final class Linker {
 
     /** An alias's further pair within its profile must not link when it is redelivered after a split or an unlink. */
     private Claim keepOnlyMark(EventCursor event, End a, End b, @Nullable Claim held) {
-        if (held != null && event.op() == Op.LINK && event.ts() <= held.mark()) {
+        if (held != null && event.op() == Op.LINK && !news.isNewSighting(event, held)) {
             return held;
         }
         PairRecord past = claims.retraction(a, b, held);
@@ -261,15 +280,12 @@ final class Linker {
 
     private @Nullable Claim linkAnew(EventCursor link, End a, End b) {
         PairRecord past = claims.retraction(a, b, null);
-        if (link.ts() <= past.mark()) {
-            return null;
-        }
-        if (past.isStored() && (link.is(Flags.UNSURE) || ignoredTimes.include(link.ts(), a, b) || isResent(link))) {
+        News.Verdict verdict = news.ofNewPair(link, a, b, past);
+        if (verdict == News.Verdict.MARK) {
             claims.retract(a, b, null, past.afterUnsureLink(link.ts()));
-            return null;
         }
-        if (link.hasId() && (claims.hasFloor(a) || claims.hasFloor(b)) && isResent(link)) {
-            return null; // An erasure took the pair of its first delivery.
+        if (verdict != News.Verdict.SIGHTING) {
+            return null;
         }
         int flags = link.is(Flags.CONFIRMED)
                 ? LinkFlags.CONFIRMED
@@ -277,29 +293,19 @@ final class Linker {
         return claimAnew(a, b, past, claims.open(a, b, past, link.ts(), flags), false);
     }
 
-    /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */
     private Claim linkAgain(EventCursor link, End a, End b, Claim before) {
-        Proof proof = home.edition().proofOf(link.is(Flags.CONFIRMED));
-        // A fast clock makes no later day, and nor does a new stamp.
-        boolean wouldConfirm = proof == Proof.LATER_DAY
-                && before.isHeld()
-                && !before.is(LinkFlags.CONFIRMED)
-                && Marks.isLaterDay(link.ts(), before.mark());
-        long sureTs = link.is(Flags.UNSURE) || (wouldConfirm && isResent(link)) ? before.mark() : link.ts();
-        Claim claim = before.with(link.ts(), LinkFlags.afterLink(before.flags(), before.mark(), sureTs, proof));
-        boolean isNews = link.ts() > before.mark()
-                || (claim.flags() != before.flags()
-                        && link.ts() > claims.retraction(a, b, before).linksCountAbove());
-        if (!isNews || (before.isHeld() && ignoredTimes.include(link.ts(), a, b))) {
+        News.Update update = news.ofStandingPair(link, a, b, before);
+        if (update == null) {
             return before;
         }
-        if (link.ts() <= before.mark() && before.reason() != HoldReason.UNCONFIRMED && mayHaveComeUnrecorded(link)) {
+        Claim claim = update.claim();
+        if (!update.callsForATry()) {
             return before.isHeld() ? claims.hold(a, b, before, claim) : claims.update(a, b, before, claim);
         }
         if (claim.is(LinkFlags.CONFIRMED) && !before.is(LinkFlags.CONFIRMED)) {
             watch.noteConfirmation(a, b);
         }
-        return before.isHeld() ? attempt(a, b, before, claim, false) : claims.update(a, b, before, claim);
+        return before.isHeld() ? attempt(a, b, before, claim, Authority.NONE) : claims.update(a, b, before, claim);
     }
 
     /** A revert also sends this op to take a confirmation back or to demand one, which neither links nor cuts. */
@@ -307,32 +313,20 @@ final class Linker {
         RevertId id = RevertId.of(retry, home.edition());
         if (!(id.says(Was.UNCONFIRMED) || id.says(Was.DOUBTED))
                 || !home.edition().isAtLeast(Edition.SIXTH)) {
-            return before.isHeld() ? attempt(a, b, before, before, false) : before;
+            Claim claim = before.withoutGuessedConfirmation(home.limits());
+            Authority authority = id.isOfRevert() ? Authority.REVERT : Authority.NONE;
+            return before.isHeld() ? attempt(a, b, before, claim, authority) : before;
         }
         if (!id.says(Was.UNCONFIRMED)) {
             return before.isHeld() && !before.is(LinkFlags.CONFIRMED)
                     ? claims.hold(a, b, before, before.with(LinkFlags.DOUBTED, true))
                     : before;
         }
-        Claim claim = before.with(LinkFlags.CONFIRMED, false).with(LinkFlags.DOUBTED, id.says(Was.DOUBTED));
+        Claim claim = claims.withConfirmationDated(a, b, before)
+                .with(LinkFlags.CONFIRMED | Claim.VOUCHED, false)
+                .with(LinkFlags.DOUBTED, id.says(Was.DOUBTED));
         watch.noteConfirmation(a, b);
         return before.isHeld() ? claims.hold(a, b, before, claim) : claims.update(a, b, before, claim);
-    }
-
-    private boolean isResent(EventCursor link) {
-        if (isResent == null) {
-            isResent = home.recentLinks().isResent(link);
-            work.addEdgesSeen(link.hasId() ? RecentLinks.PER_LANE : 0);
-        }
-        return isResent;
-    }
-
-    /** Before the fourth edition a linked pair kept no confirmation, so one that seems late may be a redelivery. */
-    private boolean mayHaveComeUnrecorded(EventCursor link) {
-        long until = home.policy().thirdEditionUntil();
-        return home.edition().isAtLeast(Edition.FIFTH)
-                && until != 0
-                && link.ts() <= until + Event.UNSURE_AHEAD_MILLIS_MAX;
     }
 
     private @Nullable Claim release(EventCursor release, End a, End b, @Nullable Claim before) {
@@ -352,14 +346,21 @@ final class Linker {
         Claim claim = before.with(
                 release.ts(), (before.flags() | LinkFlags.CONFIRMED) & ~(LinkFlags.DOUBTED | LinkFlags.PROVISIONAL));
         watch.noteConfirmation(a, b);
-        return before.isHeld() ? attempt(a, b, before, claim, true) : claims.update(a, b, before, claim);
+        return before.isHeld()
+                ? attempt(
+                        a,
+                        b,
+                        before,
+                        claim.with(Claim.VOUCHED, home.edition().isAtLeast(Edition.SEVENTH)),
+                        Authority.RELEASE)
+                : claims.update(a, b, before, claim);
     }
 
     private Claim claimAnew(End a, End b, PairRecord past, Claim claim, boolean released) {
         boolean isFirst = past.state() != PairState.FORMER;
         boolean apart = !a.sharesProfileWith(b);
         watch.countPartners(a, b, isFirst, claim);
-        Claim tried = attempt(a, b, null, claim, released);
+        Claim tried = attempt(a, b, null, claim, released ? Authority.RELEASE : Authority.NONE);
         if (isFirst && joiner.isPaused()) {
             steps.once(() -> watch.noteFirstTry(a, b, apart, false));
         } else if (isFirst) {
@@ -369,26 +370,27 @@ final class Linker {
     }
 
     /** Links the pair, or holds it. */
-    private Claim attempt(End a, End b, @Nullable Claim before, Claim claim, boolean released) {
+    private Claim attempt(End a, End b, @Nullable Claim before, Claim claim, Authority authority) {
         if (before != null) {
             watch.noteNewTry(a, b);
         }
-        MergeCheck trial = new MergeCheck(home.limits(), claim, a, b, !a.sharesProfileWith(b));
+        MergeCheck trial = new MergeCheck(home.limits(), claim, a, b, !a.sharesProfileWith(b), authority);
         if (home.limits().matchesHashes()
                 && trial.apart()
                 && a.profile().count(Kind.EMAIL) > 0
                 && b.profile().count(Kind.EMAIL) > 0) {
             work.addEdgesSeen(a.profile().size() + b.profile().size());
         }
-        HoldReason reason =
-                a.isBlockedIn(home) || b.isBlockedIn(home) ? HoldReason.BLOCKED : trial.reasonToHold(released);
+        HoldReason reason = a.isBlockedIn(home) || b.isBlockedIn(home) ? HoldReason.BLOCKED : trial.reasonToHold();
         if (reason == null) {
-            return joiner.link(a, b, before, trial, released);
+            return joiner.link(a, b, before, trial);
         }
         watch.flagPersonBeside(a, trial.contactsHeldFrom(a, b, reason));
         watch.flagPersonBeside(b, trial.contactsHeldFrom(b, a, reason));
-        if (trial.keepsAFirstPhoneOut(reason)) {
+        if (trial.keepsAFirstPhoneOut(a, b, reason)) {
             watch.flag(b, b.member, History.HELD_PHONE);
+        } else if (home.edition().isAtLeast(Edition.SEVENTH) && trial.keepsAFirstPhoneOut(b, a, reason)) {
+            watch.flag(a, a.member, History.HELD_PHONE);
         }
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, claim) : claim.is(Claim.CUT) ? claim.block() : 0;

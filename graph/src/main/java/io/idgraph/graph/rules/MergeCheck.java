@@ -20,16 +20,24 @@ import org.jspecify.annotations.Nullable;
  * @param first the end that comes first in an event
  * @param apart whether the ends are in two profiles
  */
-public record MergeCheck(Limits limits, Claim claim, Party first, Party second, boolean apart) {
+public record MergeCheck(Limits limits, Claim claim, Party first, Party second, boolean apart, Authority authority) {
+
+    /** Who asks, as far as that lifts any rule. */
+    public enum Authority {
+        NONE,
+        /** It retries pairs in the order in which they came, which it has from the log. */
+        REVERT,
+        RELEASE
+    }
 
     /** Why the pair must be held, or null. */
-    public @Nullable HoldReason reasonToHold(boolean released) {
+    public @Nullable HoldReason reasonToHold() {
         if (first.isAlias() || second.isAlias()) {
             return apart ? reasonToHoldAlias() : null;
         }
         HoldReason cap =
                 apart ? limits.capBetween(first.profile(), second.profile()) : limits.reasonWithin(first.profile());
-        if (cap != null || released || returnsAsItWas()) {
+        if (cap != null || authority == Authority.RELEASE || returnsAsItWas()) {
             return cap;
         }
         if (!apart) {
@@ -45,16 +53,25 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
             return null;
         }
         boolean needsConfirming = !claim.is(LinkFlags.CONFIRMED | Claim.CUT);
-        if (needsConfirming && (claim.is(LinkFlags.DOUBTED) || bringsASecond())) {
+        if (needsConfirming
+                && (mayBeAGift()
+                        || (isSeventh() && Places.passesAClaim(first, second, authority == Authority.REVERT)))) {
             return HoldReason.UNCONFIRMED;
         }
         return claim.is(Claim.CUT | Claim.DEFERRED) ? reasonAfterBlock(needsConfirming) : null;
     }
 
     private @Nullable HoldReason reasonToHoldAlias() {
-        return first.isAlias()
-                ? limits.capOnAlias(first.profile(), second.profile())
-                : limits.capOnAlias(second.profile(), first.profile());
+        Party alias = first.isAlias() ? first : second;
+        Party anchor = first.isAlias() ? second : first;
+        return Places.isKeptFrom(alias, anchor)
+                ? HoldReason.ALIAS_TAKEN
+                : limits.capOnAlias(alias.profile(), anchor.profile());
+    }
+
+    /** A pair that only waits for its turn is not. */
+    private boolean mayBeAGift() {
+        return claim.is(LinkFlags.DOUBTED) || bringsASecond();
     }
 
     /** Whether the pair, once held for this reason, needs confirming even if a customer's first email or phone leaves. */
@@ -62,7 +79,8 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
         return claim.is(LinkFlags.DOUBTED)
                 || (reason == HoldReason.UNCONFIRMED
                         && limits.edition().isAtLeast(Edition.FIFTH)
-                        && first.profile().count(Kind.LOGIN) + second.profile().count(Kind.LOGIN) > 0);
+                        && first.profile().count(Kind.LOGIN) + second.profile().count(Kind.LOGIN) > 0
+                        && bringsASecond());
     }
 
     /** The flags of {@link History} that the login at one end, or else the email, gets if the pair is held for this reason. */
@@ -83,11 +101,12 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
                 | (has(other, Kind.PHONE) && has(own, Kind.PHONE) ? History.HELD_PHONE : 0);
     }
 
-    /** Whether the second end, once held for this reason, is a phone that may be her own, and must not go to a giver. */
-    boolean keepsAFirstPhoneOut(HoldReason reason) {
+    /** Whether the other end, once held for this reason, is a phone that may be her own, and must not go to a giver. */
+    boolean keepsAFirstPhoneOut(Party own, Party other, HoldReason reason) {
         return reason == HoldReason.UNCONFIRMED
                 && limits.edition().isAtLeast(Edition.SIXTH)
-                && givesALoginItsFirstPhone();
+                && givesALoginItsFirstPhone(own, other)
+                && mayBeAGift();
     }
 
     /** Whether it is cut, and neither end's profile has since gained anything but uncut browsers. */
@@ -180,7 +199,10 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
                 || wouldPassAHeldClaim(first, second)
                 || wouldPassAHeldClaim(second, first)
                 || (limits.edition().isAtLeast(Edition.SIXTH)
-                        && (hasNamedAnother(first, second) || hasNamedAnother(second, first) || takesAHeldPhone()));
+                        && (hasNamedAnother(first, second) || hasNamedAnother(second, first) || takesAHeldPhone()))
+                || (isSeventh()
+                        && authority != Authority.REVERT
+                        && (hasHadAnotherEmail(first, second) || hasHadAnotherEmail(second, first)));
     }
 
     /** Whether this end's login would gain an email or a phone in the place of one that is blocked, held or gone. */
@@ -203,12 +225,33 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
         return own.person().everPaired(Kind.PHONE) > (mayBeThis ? 1 : 0);
     }
 
-    private boolean takesAHeldPhone() {
-        return givesALoginItsFirstPhone() && second.member().is(History.HELD_PHONE);
+    /** Her first counts though she never named it, as when it came with a card. A revert may just have held that. */
+    private static boolean hasHadAnotherEmail(Party own, Party other) {
+        if (!has(own, Kind.LOGIN) || !gainsItsFirst(Kind.EMAIL, own, other)) {
+            return false;
+        }
+        Member login = own.person();
+        return History.hasMatch(login.history())
+                && !login.is(History.DISTRUSTS_MATCH)
+                && !login.isMatchedWith(other.person());
     }
 
-    private boolean givesALoginItsFirstPhone() {
-        return second.kind() == Kind.PHONE && has(first, Kind.LOGIN) && !has(first, Kind.PHONE);
+    /** The sixth edition looked only at the second end, where a phone is not if the other end is a card. */
+    private boolean takesAHeldPhone() {
+        return isSeventh()
+                ? takesAHeldPhone(first, second) || takesAHeldPhone(second, first)
+                : givesALoginItsFirstPhone(first, second) && second.member().is(History.HELD_PHONE);
+    }
+
+    private static boolean takesAHeldPhone(Party own, Party other) {
+        return has(own, Kind.LOGIN)
+                && !has(other, Kind.LOGIN)
+                && gainsItsFirst(Kind.PHONE, own, other)
+                && other.phone().is(History.HELD_PHONE);
+    }
+
+    private static boolean givesALoginItsFirstPhone(Party own, Party other) {
+        return other.kind() == Kind.PHONE && has(own, Kind.LOGIN) && !has(own, Kind.PHONE);
     }
 
     /** Whether it is a login's pair with an email that somebody else had first. */
@@ -228,7 +271,13 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
         return (gainsItsFirst(Kind.EMAIL, own, other) && waitsForAnother(own, other, emails))
                 || (gainsItsFirst(Kind.PHONE, own, other)
                         && own.person().is(History.HELD_PHONE)
-                        && !regainsIntroduced(own, other));
+                        && !regainsIntroduced(own, other)
+                        && !(isSeventh() && regainsHerPhone(own, other)));
+    }
+
+    private static boolean regainsHerPhone(Party own, Party other) {
+        Member phone = other.phone();
+        return phone.is(History.WAS_WITH_MATCH) && phone.isMatchedWith(own.person());
     }
 
     /** Her first phone may have left with that email, when the held one parted them. */
@@ -281,6 +330,10 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
 
     private boolean isContested() {
         return first.member().is(History.CONTESTED) || second.member().is(History.CONTESTED);
+    }
+
+    private boolean isSeventh() {
+        return limits.edition().isAtLeast(Edition.SEVENTH);
     }
 
     private Strength level() {

@@ -1,6 +1,8 @@
 package io.idgraph.graph.state;
 
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Limits;
+import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Partners;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param pageOfOlder where its older end has filed it, or {@link Partners#NOT_FILED}
  * @param partedAt the position at which a part or a hold ended its link, or 0. The fourth edition did not keep it
  * @param markRise how far its mark has risen while it was held under the fifth edition
+ * @param claimant whose place it keeps among the claimants of its ends, or {@link FirstClaim#NOBODY}
  */
 public record Claim(
         @Nullable HoldReason reason,
@@ -35,7 +38,8 @@ public record Claim(
         long pageOfOlder,
         long pageOfYounger,
         long partedAt,
-        long markRise) {
+        long markRise,
+        long claimant) {
     /** A block has cut it, and it has not linked since. */
     public static final int CUT = 16;
     /** It is stored as a {@link PairRecord}, so its ends have counted less of it. */
@@ -44,6 +48,11 @@ public record Claim(
     public static final int PARTED_A_PERSON = 64;
     /** It has been held as blocked, and has not linked since. A pair that is {@link #CUT} need not have this too. */
     public static final int DEFERRED = 128;
+
+    /** Its claimant had its ends until it was held. From here on the flags are stored as the last number. */
+    public static final int KEPT = 256;
+    /** It is known that a sender confirmed it, and not a later day. */
+    public static final int VOUCHED = 512;
 
     /** A {@link PairRecord} starts with a lower byte. */
     private static final int FORM = 3;
@@ -54,14 +63,14 @@ public record Claim(
 
     /** One that is linked, or has yet to be tried. */
     public static Claim of(long mark, int flags) {
-        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED, 0, 0);
+        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED, 0, 0, FirstClaim.NOBODY);
     }
 
     /** The pair with this value in the pair table, or null if that is not a held pair's. */
     public static @Nullable Claim read(byte[] value, boolean hasEmail) {
         ByteReader in = new ByteReader(value);
         if (in.skipIf(FORM)) {
-            return new Claim(
+            Claim claim = new Claim(
                     in.constant(REASONS),
                     in.zigzag(),
                     in.u8(),
@@ -70,7 +79,9 @@ public record Claim(
                     next(in),
                     next(in),
                     next(in),
+                    next(in),
                     next(in));
+            return in.hasMore() ? claim.with(in.smallVarint() << Byte.SIZE, true) : claim;
         }
         PairRecord former = isPastEntry(value) ? PairRecord.NEVER_SEEN : PairRecord.of(value);
         return former.isHeld() ? from(former, hasEmail) : null;
@@ -113,9 +124,11 @@ public record Claim(
                 .u8(FORM)
                 .constant(Objects.requireNonNull(reason))
                 .zigzag(mark)
-                .u8(flags);
+                .u8(flags & 0xFF);
         int end = out.size();
-        for (long number : new long[] {block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise}) {
+        for (long number :
+                new long[] {block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, claimant, flags >> Byte.SIZE
+                }) {
             out.varint(number);
             end = number == 0 ? end : out.size();
         }
@@ -137,12 +150,22 @@ public record Claim(
     /** The mark only rises. */
     public Claim with(long ts, int newFlags) {
         return new Claim(
-                reason, Math.max(mark, ts), newFlags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise);
+                reason,
+                Math.max(mark, ts),
+                newFlags,
+                block,
+                cutAt,
+                pageOfOlder,
+                pageOfYounger,
+                partedAt,
+                markRise,
+                claimant);
     }
 
     public Claim heldAs(HoldReason newReason, long newBlock) {
         int newFlags = newReason == HoldReason.BLOCKED ? flags | DEFERRED : flags;
-        return new Claim(newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise);
+        return new Claim(
+                newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, claimant);
     }
 
     public Claim cutBy(long position) {
@@ -155,7 +178,8 @@ public record Claim(
                 pageOfOlder,
                 pageOfYounger,
                 partedAt,
-                markRise);
+                markRise,
+                claimant);
     }
 
     public Claim partedBy(long position) {
@@ -168,13 +192,14 @@ public record Claim(
                 pageOfOlder,
                 pageOfYounger,
                 position,
-                markRise);
+                markRise,
+                claimant);
     }
 
     /** This cut pair as if it had come during its block, so that an unblock has it judged. */
     public Claim uncut() {
         int newFlags = (flags | DEFERRED) & ~(CUT | LinkFlags.PROVISIONAL);
-        return new Claim(reason, mark, newFlags, block, 0, pageOfOlder, pageOfYounger, cutAt, markRise);
+        return new Claim(reason, mark, newFlags, block, 0, pageOfOlder, pageOfYounger, cutAt, markRise, claimant);
     }
 
     /** For a held pair, the position that ended its link, or 0 if it has always been held. */
@@ -188,11 +213,31 @@ public record Claim(
     }
 
     public Claim withMarkWhenHeld(long first) {
-        return new Claim(reason, mark, flags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, mark - first);
+        return new Claim(
+                reason, mark, flags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, mark - first, claimant);
+    }
+
+    /** Before the sixth edition a held pair that came on two days counted as confirmed, with the flag that a sender gives. */
+    public Claim withoutGuessedConfirmation(Limits limits) {
+        boolean mayBeGuessed = isHeld()
+                && is(LinkFlags.CONFIRMED)
+                && !is(CUT | VOUCHED)
+                && limits.mayHaveConfirmedByDays(markWhenHeld())
+                && (is(LinkFlags.DOUBTED) || Marks.isLaterDay(mark, markWhenHeld()));
+        return mayBeGuessed ? with(LinkFlags.CONFIRMED, false) : this;
+    }
+
+    /** See {@link #KEPT}. */
+    public Claim keptFor(long person) {
+        return claimedBy(person).with(KEPT, person != FirstClaim.NOBODY);
+    }
+
+    public Claim claimedBy(long person) {
+        return new Claim(reason, mark, flags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, person);
     }
 
     public Claim filedIn(long ofOlder, long ofYounger) {
-        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger, partedAt, markRise);
+        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger, partedAt, markRise, claimant);
     }
 
     private EmailTrust trust() {
@@ -213,7 +258,16 @@ public record Claim(
                 | (former.reason() == HoldReason.BLOCKED ? DEFERRED : 0)
                 | (former.partedAPerson() ? PARTED_A_PERSON : 0);
         return new Claim(
-                former.reason(), former.mark(), flags, former.block(), 0, Partners.NOT_FILED, Partners.NOT_FILED, 0, 0);
+                former.reason(),
+                former.mark(),
+                flags,
+                former.block(),
+                0,
+                Partners.NOT_FILED,
+                Partners.NOT_FILED,
+                0,
+                0,
+                FirstClaim.NOBODY);
     }
 
     private static long next(ByteReader in) {

@@ -1,7 +1,9 @@
 package io.idgraph.graph.state;
 
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
@@ -25,6 +27,9 @@ public final class RecentLinks {
     private static final int LANES_MIN = 8;
     private static final int LANES_MAX = 4096;
 
+    /** From the seventh edition, the hash of a link that came as confirmed has this bit flipped. */
+    private static final long CONFIRMED = Long.MIN_VALUE;
+
     private final Slice kept;
     private final Keys keys;
     private final Counters counters;
@@ -33,13 +38,18 @@ public final class RecentLinks {
     /** For each lane, its next place in the ring. */
     private int[] places = {};
 
+    // Never stored: how often the last link is here, and how often as confirmed. 0 until somebody asks.
+    private int copies;
+    private int confirmedCopies;
+
     RecentLinks(Slice kept, Counters counters) {
         this.kept = kept;
         this.counters = counters;
         keys = kept.keys();
     }
 
-    public void add(EventCursor event) {
+    public void add(EventCursor event, Edition edition) {
+        copies = 0;
         if (!isLinkWithId(event)) {
             return;
         }
@@ -52,7 +62,8 @@ public final class RecentLinks {
         long hash = hashOf(event);
         int lane = (int) hash & (places.length - 1);
         int place = places[lane];
-        LittleEndian.putLong(openBlocks, lane * BLOCK_BYTES + openBytes(lane), hash);
+        boolean isConfirmed = event.is(Flags.CONFIRMED) && edition.isAtLeast(Edition.SEVENTH);
+        LittleEndian.putLong(openBlocks, lane * BLOCK_BYTES + openBytes(lane), isConfirmed ? hash ^ CONFIRMED : hash);
         places[lane] = (place + 1) & (PER_LANE - 1);
         if (openBytes(lane) == 0) {
             kept.putRecord(BLOCKS, keyOf(lane, place / PER_BLOCK), openBlocks, lane * BLOCK_BYTES, BLOCK_BYTES);
@@ -64,15 +75,23 @@ public final class RecentLinks {
         if (places.length == 0 || !isLinkWithId(event)) {
             return false;
         }
-        long hash = hashOf(event);
-        int lane = (int) hash & (places.length - 1);
-        int count = countIn(lane, hash);
-        // It stays in the lane that it had before the tenant grew.
-        while (count < 2 && lane >= LANES_MIN) {
-            lane -= Integer.highestOneBit(lane);
-            count += countIn(lane, hash);
+        if (copies == 0) {
+            confirmedCopies = 0;
+            long hash = hashOf(event);
+            int lane = (int) hash & (places.length - 1);
+            countIn(lane, hash);
+            // It stays in the lane that it had before the tenant grew.
+            while (lane >= LANES_MIN) {
+                lane -= Integer.highestOneBit(lane);
+                countIn(lane, hash);
+            }
         }
-        return count > 1;
+        return copies > 1;
+    }
+
+    /** The same for a confirmed link: whether it had come as confirmed before. */
+    public boolean isResentConfirmation(EventCursor event) {
+        return isResent(event) && confirmedCopies > 1;
     }
 
     long bytes() {
@@ -99,20 +118,21 @@ public final class RecentLinks {
         }
     }
 
-    private int countIn(int lane, long hash) {
-        int count = countIn(new ByteReader(openBlocks, lane * BLOCK_BYTES, openBytes(lane)), hash);
+    private void countIn(int lane, long hash) {
+        countIn(new ByteReader(openBlocks, lane * BLOCK_BYTES, openBytes(lane)), hash);
         for (int block = 0; block < BLOCKS_PER_LANE; block++) {
-            count += countIn(kept.record(BLOCKS, keyOf(lane, block)), hash);
+            countIn(kept.record(BLOCKS, keyOf(lane, block)), hash);
         }
-        return count;
     }
 
-    private static int countIn(ByteReader block, long hash) {
-        int count = 0;
+    private void countIn(ByteReader block, long hash) {
         while (block.hasMore()) {
-            count += block.i64() == hash ? 1 : 0;
+            long difference = block.i64() ^ hash;
+            if ((difference & ~CONFIRMED) == 0) {
+                copies++;
+                confirmedCopies += difference == 0 ? 0 : 1;
+            }
         }
-        return count;
     }
 
     private int openBytes(int lane) {

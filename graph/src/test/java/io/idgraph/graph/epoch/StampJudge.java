@@ -126,6 +126,12 @@ final class StampJudge {
             return "left out";
         }
         Life lead = lifeOf(named);
+        if (link.id() != null
+                && sighting.wasDelivered()
+                && !past.getLast().profiles.containsKey(lead)) {
+            assertThat(stamp.profileId()).as("%s, which has gone since", what).isNull();
+            return "left out";
+        }
         Seen now = Objects.requireNonNull(past.getLast().profiles.get(lead), what);
         if (stamp.profileId() != null) {
             assertThat(List.of(stamp.profileId(), stamp.version())).as(what).isEqualTo(List.of(now.id, now.version));

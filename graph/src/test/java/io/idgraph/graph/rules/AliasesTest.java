@@ -118,8 +118,7 @@ class AliasesTest {
 
     private void redeliver(List<Event> log, ModelComparison comparison) {
         Event event = log.get(random.nextInt(log.size()));
-        // The households' reverts put confirmed pairs in doubt too, which such a link rightly ends.
-        if (event.op() == Op.LINK && !event.confirmed()) {
+        if (event.op() != Op.EXPIRE) {
             int held = comparison.model.heldCount();
             comparison.apply(List.of(event));
             assertThat(comparison.model.lastChanges())

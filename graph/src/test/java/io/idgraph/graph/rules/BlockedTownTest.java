@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.rules.BlockedTown.Score;
@@ -22,12 +23,20 @@ class BlockedTownTest {
                 .isGreaterThan(500);
     }
 
+    /** From the seventh edition a blocked placeholder keeps the email and the phone that it had, until they are confirmed. */
     @ParameterizedTest
-    @CsvSource({"200, 10, 3", "50, 40, 8", "10, 400, 26"})
+    @CsvSource({
+        "SIXTH, 200, 10, 3",
+        "SIXTH, 50, 40, 8",
+        "SIXTH, 10, 400, 26",
+        "SEVENTH, 200, 10, 3",
+        "SEVENTH, 50, 40, 8",
+        "SEVENTH, 10, 400, 28"
+    })
     void onlyAFewOfAPlaceholdersVisitorsStaySplitWhereBrowsersMayJoinThem(
-            int placeholders, int visitors, int splitAtEach) {
-        Score score =
-                score(PolicyChange.NONE.withWeakJoins(WeakJoins.ANY), placeholders, town -> town.placeholder(visitors));
+            Edition edition, int placeholders, int visitors, int splitAtEach) {
+        PolicyChange policy = PolicyChange.NONE.withWeakJoins(WeakJoins.ANY).under(edition);
+        Score score = score(policy, placeholders, town -> town.placeholder(visitors));
 
         assertThat(score.merged()).isZero();
         assertThat(score.split()).isLessThanOrEqualTo(placeholders * splitAtEach);

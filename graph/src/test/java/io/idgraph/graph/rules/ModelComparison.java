@@ -288,7 +288,7 @@ final class ModelComparison {
             event.identifiers().stream()
                     .filter(text -> !expected.ignored().contains(text)
                             && !model.policy().aliasTypes().contains(text.substring(0, text.indexOf(':')))
-                            && !model.isErased(text)
+                            && model.resolve(text) != null
                             && !model.isBelowFloor(text, event.ts()))
                     .forEach(text -> seenTimes.merge(identifier(text).canonical(), ts, Math::max));
         }

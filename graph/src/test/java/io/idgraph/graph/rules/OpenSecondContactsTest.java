@@ -4,12 +4,12 @@ import static io.idgraph.graph.rules.LocalTenant.event;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stories in which a customer's own contact and a stranger's compete. */
 class OpenSecondContactsTest {
@@ -58,9 +58,6 @@ class OpenSecondContactsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the fifth edition did not note what confirmed a pair",
-            withExceptions = AssertionError.class)
     void aRecipientOfTwoGiftsFromBeforeTheUpgradeStaysOut() {
         long later = NOW + Duration.ofDays(2).toMillis();
         tenant.home.changePolicy(PolicyChange.NONE.under(Edition.FIFTH));
@@ -75,6 +72,10 @@ class OpenSecondContactsTest {
         tenant.repair();
 
         assertThat(tenant.together(ADA, FRIEND)).isFalse();
+        tenant.apply(link(later + 1, ADA, FRIEND));
+        assertThat(tenant.together(ADA, FRIEND)).isFalse();
+        tenant.apply(LocalTenant.flagged(Flags.CONFIRMED, later, ADA, FRIEND));
+        assertThat(tenant.together(ADA, FRIEND)).isTrue();
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32;
 
-/** A random log with every op of release 0.5.0 or 0.5.1, redeliveries and repairs. It uses only what they had. */
+/** A random log with every op of a release from 0.5.0 on, redeliveries and repairs. It uses only what they had. */
 final class ReleasedLog {
     private static final int STEPS = 12_000;
     private static final int UPGRADE_STEP = 400;
@@ -52,7 +52,9 @@ final class ReleasedLog {
                         null,
                         null));
             }
-            event = later == Edition.FIFTH && step > UPGRADE_STEP ? withFifthsForms(event, step, random) : event;
+            event = later.isAtLeast(Edition.FIFTH) && step > UPGRADE_STEP
+                    ? withFifthsForms(event, step, random)
+                    : event;
             sent.add(step < UPGRADE_STEP ? event : varied(event, sent, random));
             Decided decided = tenant.apply(sent.getLast());
             sum.update(decided.changes());

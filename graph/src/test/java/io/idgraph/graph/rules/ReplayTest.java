@@ -142,6 +142,20 @@ class ReplayTest {
         assertThat(ReleasedLog.checksum(seed, atFirst, Edition.FIFTH)).isEqualTo(expected);
     }
 
+    /** Release 0.6.0 gave these. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, SIXTH, 1557435789",
+        "2, SIXTH, 4144787130",
+        "3, SIXTH, 2104565982",
+        "4, FIFTH, 1103634901",
+        "5, FOURTH, 2557349984",
+        "6, SECOND, 1816506355"
+    })
+    void theSixthEditionGivesWhatItGave(int seed, Edition atFirst, long expected) {
+        assertThat(ReleasedLog.checksum(seed, atFirst, Edition.SIXTH)).isEqualTo(expected);
+    }
+
     private static String anyType(int number, Random random) {
         String address = "email:e" + number + "@example.com";
         return switch (number % 6) {

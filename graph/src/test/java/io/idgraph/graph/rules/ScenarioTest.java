@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Plays the tables in {@code src/test/scenarios}. Each begins with {@code == title}, on a new tenant. {@code L1} stands
- * for {@code login:l1}, and likewise Email, Phone, Device, Cookie, K, a loyalty card, and A, an old ID. {@code #E1} is a hash.
+ * for {@code login:l1}, and likewise Email, Phone, Device, Cookie, K, a loyalty card, H, a household, and A, an old ID. {@code #E1} is a hash.
  *
  * <p>A row is an event and its result, with the entries of repair after semicolons. A third cell has all profiles and
  * redirects, numbered as they first appear, or is blank if they are unchanged. {@code confirm} is a confirmed link, and
@@ -44,17 +44,33 @@ import org.junit.jupiter.params.provider.MethodSource;
  * {@code L1=E1} are together, {@code L1/E1} are apart, {@code -C1} is gone, and {@code noted=E1} is where that ID
  * leads. An {@code expire} raises the horizon to the start of its day. {@code drop} erases only what it names.
  *
- * <p>Each table is played under the fifth edition, and under the sixth with and without introductions. One with the row
- * {@code needs introductions} is not played without them. A row that starts with {@code 5:} or {@code 6:} is only for
- * that edition.
+ * <p>Each table is played under the fifth and sixth editions, and under the seventh with and without introductions. One
+ * with the row {@code needs introductions} is not played without them, and one with {@code needs the seventh edition} only
+ * under that. A row that starts with digits, such as {@code 56:}, is only for those editions.
  */
 class ScenarioTest {
     private static final Map<Character, String> TYPES = Map.of(
-            'A', "legacy", 'L', "login", 'E', "email", 'P', "phone", 'K', "loyalty", 'D', "device", 'C', "cookie");
+            'A',
+            "legacy",
+            'H',
+            "household",
+            'L',
+            "login",
+            'E',
+            "email",
+            'P',
+            "phone",
+            'K',
+            "loyalty",
+            'D',
+            "device",
+            'C',
+            "cookie");
     private static final Pattern RANGE = Pattern.compile("(\\d+)\\.\\.(\\d+)");
     private static final long DAY_MILLIS = 86_400_000;
     private static final int REPAIRS_NAMED_MAX = 4;
     private static final String NEEDS_INTRODUCTIONS = "needs introductions";
+    private static final String NEEDS_SEVENTH = "needs the seventh edition";
 
     private LocalTenant tenant;
     private final Map<String, String> namesByText = new HashMap<>();
@@ -100,12 +116,21 @@ class ScenarioTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("scenarios")
+    void underTheSixthEdition(List<String> rows) {
+        play(rows, PolicyChange.NONE.withWeakJoins(WeakJoins.FIRST).applyTo(Policy.defaultOf(Edition.SIXTH)));
+    }
+
     private void play(List<String> table, Policy policy) {
+        if (table.contains(NEEDS_SEVENTH) && !policy.edition().isAtLeast(Edition.SEVENTH)) {
+            return;
+        }
         tenant = new LocalTenant(policy);
-        String otherEdition = policy.edition() == Edition.FIFTH ? "6:" : "5:";
+        String forOthers = "[^: " + (policy.edition().ordinal() + 1) + "]+: .*";
         List<String> rows = table.stream()
-                .filter(row -> !row.equals(NEEDS_INTRODUCTIONS) && !row.startsWith(otherEdition))
-                .map(row -> row.replaceFirst("^[56]: ", ""))
+                .filter(row -> !row.startsWith("needs ") && !row.matches(forOthers))
+                .map(row -> row.replaceFirst("^[0-9]+: ", ""))
                 .toList();
         String state = "";
         for (String row : rows) {
@@ -140,6 +165,8 @@ class ScenarioTest {
             case "phone_limit" ->
                 new PolicyChange(null, Map.of("phone", Integer.valueOf(value)), null, null, null, null);
             case "alias_types" -> PolicyChange.NONE.withAliasTypes(List.of(value));
+            case "weak_type" ->
+                new PolicyChange(null, null, List.of("phone", "device", "cookie", value), null, null, null);
             case "auto_repair" -> new PolicyChange(null, null, null, Boolean.valueOf(value), null, null);
             case "weak_joins" -> PolicyChange.NONE.withWeakJoins(WeakJoins.valueOf(value.toUpperCase(Locale.ROOT)));
             default -> throw new IllegalArgumentException(field);

@@ -31,6 +31,16 @@ final class Claim {
     /** It rests on an introduction. */
     boolean provisional;
 
+    /** The login or guest for whom it claims its ends while it is held, or the anchor of its alias. */
+    @Nullable
+    Member claimant;
+
+    /** Its claimant had its ends until a block or a hold. */
+    boolean kept;
+
+    /** Of two claims that are not kept, the lower came first. */
+    long turn;
+
     Claim(Member first, Member second, long mark) {
         this.first = first;
         this.second = second;
@@ -81,8 +91,18 @@ final class Claim {
                 && second.is("email");
     }
 
-    boolean givesALoginItsFirstPhone() {
-        return second.is("phone") && first.profile.count("login") > 0 && first.profile.count("phone") == 0;
+    boolean isOfLoginAndContact() {
+        return first.is("login") && second.isEmailOrPhone();
+    }
+
+    void keepFor(@Nullable Member person) {
+        claimant = person;
+        kept = person != null;
+    }
+
+    boolean givesALoginAsItsFirstPhone(Member end) {
+        Profile other = otherThan(end).profile;
+        return end.is("phone") && other.count("login") > 0 && other.count("phone") == 0;
     }
 
     boolean hasAlias() {

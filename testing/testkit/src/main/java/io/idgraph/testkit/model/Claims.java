@@ -23,6 +23,12 @@ final class Claims {
         static final Retraction NONE = new Retraction(Long.MIN_VALUE, Long.MIN_VALUE, false, false);
     }
 
+    private enum Try {
+        PLAIN,
+        OF_REVERT,
+        RELEASE
+    }
+
     private final Map<Pair, Retraction> retractions = new HashMap<>();
     private final Set<String> usedBeforeExpiry = new HashSet<>();
     private final Set<Claim> held = new HashSet<>();
@@ -33,6 +39,11 @@ final class Claims {
     private final Floors floors;
     /** Whether the current link's ID has come before. */
     boolean isResent;
+
+    /** Whether it has come as confirmed before. */
+    boolean isResentConfirmation;
+
+    private long turns;
 
     private Holds holds = new Holds(Policy.DEFAULT);
 
@@ -58,6 +69,12 @@ final class Claims {
         return first == null ? null : first.claims.get(profiles.find(keys.weaker()));
     }
 
+    /** Whether the pair has had a link at least as new. */
+    boolean hasSeen(Pair keys, Event link) {
+        Claim claim = find(keys);
+        return claim == null ? isStale(keys, link) : link.ts() <= claim.mark;
+    }
+
     boolean isStale(Pair keys, Event link) {
         return link.ts() <= retractionOf(keys).mark();
     }
@@ -72,16 +89,19 @@ final class Claims {
             retractions.put(keys, new Retraction(link.ts(), last.date(), last.counted(), last.doubted()));
             return;
         }
-        if (claim == null && isResent && (floors.has(keys.stronger()) || floors.has(keys.weaker()))) {
+        if (claim == null && isResent) {
             return;
         }
+        boolean isNew = claim == null;
         if (claim == null) {
             claim = claimOf(keys, Long.MIN_VALUE);
             claim.doubted = !link.confirmed() && (retractionOf(keys).doubted() || holds.isDoubtful(claim, subject));
             store(keys, claim);
         }
-        boolean vouches = link.confirmed() && (claim.doubted || !claim.confirmed);
-        if (link.ts() <= claim.mark && !vouches) {
+        boolean vouches = link.confirmed()
+                && (claim.doubted || !claim.confirmed)
+                && (isNew || !(isResentConfirmation || claim.hasAlias()));
+        if ((link.ts() <= claim.mark || (isResent && claim.isHeld())) && !vouches) {
             return;
         }
         if (!claim.confirmed && vouches) {
@@ -91,7 +111,7 @@ final class Claims {
         claim.doubted &= !vouches;
         claim.mark = Math.max(claim.mark, link.ts());
         if (!claim.linked) {
-            attempt(claim, false);
+            attempt(claim, Try.PLAIN);
         }
     }
 
@@ -111,21 +131,54 @@ final class Claims {
         claim.provisional = false;
         repair.suspect(claim);
         if (!claim.linked) {
-            attempt(claim, true);
+            attempt(claim, Try.RELEASE);
         }
     }
 
     void retry(Pair keys, Event retry) {
         Claim claim = find(keys);
         if (claim != null && retry.saysItWas("unconfirmed")) {
+            dateConfirmation(claim);
             claim.confirmed = false;
             claim.doubted = retry.saysItWas("doubted");
             repair.suspect(claim);
+            if (claim.isHeld()) {
+                putInLine(claim);
+            }
         } else if (claim != null && retry.saysItWas("doubted")) {
-            claim.doubted |= claim.isHeld() && !claim.confirmed;
+            if (claim.isHeld() && !claim.confirmed) {
+                claim.doubted = true;
+                putInLine(claim);
+            }
         } else if (claim != null && claim.isHeld()) {
-            attempt(claim, false);
+            attempt(claim, retry.isOfRevert() ? Try.OF_REVERT : Try.PLAIN);
         }
+    }
+
+    /** No link that the pair has had confirms it again. */
+    void dateConfirmation(Claim claim) {
+        Pair keys = Pair.of(claim.first.key, claim.second.key);
+        Retraction last = retractionOf(keys);
+        if (claim.confirmed) {
+            retractions.put(keys, new Retraction(claim.mark, last.date(), last.counted(), last.doubted()));
+        }
+    }
+
+    /** A login that has named no phone takes none but these unconfirmed. */
+    void rememberPhones(Profile profile, Op op) {
+        Member login = profile.oldestLogin;
+        if (login == null || profile.count("phone") == 0) {
+            return;
+        }
+        if (login.everPairedWith("phone") == 0) {
+            login.heldContacts.add("phone");
+        } else if (op != Op.BLOCK) {
+            return;
+        }
+        profile.all.stream().filter(member -> member.is("phone")).forEach(phone -> {
+            phone.namedBy = login;
+            phone.wasWithLogin = true;
+        });
     }
 
     /** Returns the pair if it was linked. The caller disconnects it. */
@@ -181,7 +234,7 @@ final class Claims {
         if (!pair.hasAlias() || pair.isApart()) {
             return false;
         }
-        if (claim != null && event.op() == Op.LINK && event.ts() <= claim.mark) {
+        if (claim != null && event.op() == Op.LINK && (event.ts() <= claim.mark || isResent)) {
             return true;
         }
         Retraction last = retractionOf(keys);
@@ -211,10 +264,15 @@ final class Claims {
     }
 
     /** The caller disconnects them. */
-    void cut(Collection<Claim> links) {
+    void cut(Collection<Claim> links, @Nullable Member holder) {
         for (Claim link : links) {
             link.cut = !link.hasAlias();
             link.intact = link.cut;
+            if (link.hasAlias()) {
+                link.keepFor(link.first.isAlias ? link.second : link.first);
+            } else if (link.level(holds.policy()) != Strength.BROWSER) {
+                link.keepFor(holder);
+            }
             hold(link, HoldReason.BLOCKED);
         }
     }
@@ -223,20 +281,38 @@ final class Claims {
         if (!claim.isHeld()) {
             claim.markWhenHeld = claim.mark;
         }
-        for (Member end : claim.ends()) {
-            Member login = end.profile.oldestLogin;
-            if (reason == HoldReason.UNCONFIRMED && login != null) {
-                claim.doubted = true;
-                login.heldContacts.addAll(holds.contactsHeldFrom(end, claim));
-            } else if (reason == HoldReason.UNCONFIRMED && holds.keepsAFirstEmailOut(end, claim)) {
-                Objects.requireNonNull(end.profile.oldestEmail).heldContacts.add("login");
-            }
-        }
-        claim.second.heldAsAFirstPhone |= reason == HoldReason.UNCONFIRMED && claim.givesALoginItsFirstPhone();
         claim.reason = reason;
         claim.deferred |= reason == HoldReason.BLOCKED;
         claim.provisional &= claim.intact;
         held.add(claim);
+        putInLine(claim);
+    }
+
+    /** A login's held pair with what may be her first email or phone keeps its turn. A blocked one gets none. */
+    void putInLine(Claim claim) {
+        if (claim.kept || !claim.isOfLoginAndContact()) {
+            return;
+        }
+        String kind = claim.second.kind;
+        if (!claim.confirmed && (claim.doubted || claim.first.profile.count(kind) > 0)) {
+            claim.claimant = null;
+        } else if (claim.claimant == null && (claim.reason != HoldReason.BLOCKED || !blocks.has(claim.first))) {
+            claim.claimant = claim.first;
+            claim.turn = turns++;
+        }
+    }
+
+    private static void noteGift(Claim claim, Holds judge) {
+        for (Member end : claim.ends()) {
+            Member login = end.profile.oldestLogin;
+            if (login != null) {
+                claim.doubted = true;
+                login.heldContacts.addAll(judge.contactsHeldFrom(end, claim));
+            } else if (judge.keepsAFirstEmailOut(end, claim)) {
+                Objects.requireNonNull(end.profile.oldestEmail).heldContacts.add("login");
+            }
+        }
+        claim.ends().forEach(end -> end.heldAsAFirstPhone |= claim.givesALoginAsItsFirstPhone(end));
     }
 
     private Retraction retractionOf(Pair keys) {
@@ -279,12 +355,17 @@ final class Claims {
         }
     }
 
-    private void attempt(Claim claim, boolean released) {
+    private void attempt(Claim claim, Try how) {
+        boolean released = how == Try.RELEASE;
+        var judge = new Holds(holds.policy(), how == Try.OF_REVERT);
         contest(claim.first, claim.second);
         contest(claim.second, claim.first);
         HoldReason reason = blocks.hasAnEndOf(claim) ? HoldReason.BLOCKED : holds.barrier(claim);
         if (reason == null && !released) {
-            reason = holds.objection(claim);
+            reason = judge.objection(claim);
+        }
+        if (reason == HoldReason.UNCONFIRMED && judge.mayBeAGift(claim)) {
+            noteGift(claim, judge);
         }
         if (reason != null) {
             hold(claim, reason);
@@ -330,6 +411,7 @@ final class Claims {
         held.remove(claim);
         claim.reason = null;
         claim.hasLinked = true;
+        claim.keepFor(null);
         claim.cut = false;
         claim.deferred = false;
         claim.intact = false;

@@ -9,9 +9,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A policy's reasons to hold a pair of which neither end is blocked. It changes nothing. */
-record Holds(Policy policy) {
+record Holds(Policy policy, boolean isOfRevert) {
     private static final int PAIRS_PER_MEMBER = 8;
     private static final int EMAILS_MATCHED_MAX = 64;
+
+    Holds(Policy policy) {
+        this(policy, false);
+    }
 
     /** What holds even a released pair. */
     @Nullable
@@ -21,6 +25,9 @@ record Holds(Policy policy) {
         if (claim.isApart()
                 && claim.ends().stream()
                         .anyMatch(end -> end.isAlias && !end.links().isEmpty())) {
+            return HoldReason.ALIAS_TAKEN;
+        }
+        if (claim.isApart() && claim.hasAlias() && Rivals.keepTheAliasOf(claim)) {
             return HoldReason.ALIAS_TAKEN;
         }
         if (claim.isApart() && a.all.size() + b.all.size() > policy.maxProfileSize()) {
@@ -53,7 +60,7 @@ record Holds(Policy policy) {
     private @Nullable HoldReason objectionToASecond(Claim claim) {
         boolean isVouchedFor = claim.confirmed || claim.cut;
         boolean carriesASecond = claim.deferred && bothHaveAContact(claim);
-        if (!isVouchedFor && (claim.doubted || bringsASecond(claim))) {
+        if (!isVouchedFor && (mayBeAGift(claim) || Rivals.comeFirst(claim, isOfRevert))) {
             return HoldReason.UNCONFIRMED;
         }
         boolean replacesACutEmail = claim.deferred
@@ -80,10 +87,34 @@ record Holds(Policy policy) {
                 && other.count("email") == 0;
     }
 
+    boolean mayBeAGift(Claim claim) {
+        return claim.doubted || bringsASecond(claim);
+    }
+
     private boolean bringsASecond(Claim claim) {
         return bothHaveAContact(claim)
-                || (claim.givesALoginItsFirstPhone() && claim.second.heldAsAFirstPhone)
-                || claim.ends().stream().anyMatch(end -> passesAHeldClaim(end, claim) || hasNamedAnother(end, claim));
+                || claim.ends().stream()
+                        .anyMatch(end -> passesAHeldClaim(end, claim)
+                                || hasNamedAnother(end, claim)
+                                || takesAHeldPhone(end.profile, claim.otherThan(end).profile)
+                                || (!isOfRevert && hasHadAnotherEmail(end.profile, claim.otherThan(end).profile)));
+    }
+
+    private static boolean takesAHeldPhone(Profile own, Profile other) {
+        return own.oldestLogin != null
+                && other.oldestLogin == null
+                && own.count("phone") == 0
+                && other.oldestPhone().filter(phone -> phone.heldAsAFirstPhone).isPresent();
+    }
+
+    private static boolean hasHadAnotherEmail(Profile own, Profile other) {
+        Member login = own.oldestLogin;
+        return login != null
+                && own.count("email") == 0
+                && other.count("email") > 0
+                && login.match != null
+                && !login.distrustsMatch
+                && !login.match.equals(other.person());
     }
 
     /** Whether this end's login would gain its only email or phone, though it has named a different one. */
@@ -94,7 +125,7 @@ record Holds(Policy policy) {
                 && Stream.of("email", "phone")
                         .filter(kind -> end.profile.count(kind) == 0 && far.profile.count(kind) > 0)
                         .filter(kind -> (kind.equals("phone") && !login.introduced)
-                                || !login.trustsAsMatch(personOf(far.profile)))
+                                || !login.trustsAsMatch(far.profile.person()))
                         .anyMatch(kind -> login.everPairedWith(kind) > mayHaveNamed(end, far, kind));
     }
 
@@ -116,10 +147,10 @@ record Holds(Policy policy) {
 
     private static boolean passesAHeldClaim(Member end, Claim claim) {
         Profile other = claim.otherThan(end).profile;
-        Member person = personOf(end.profile);
+        Member person = end.profile.person();
         if (person != null && person.introduced) {
             String wanted = person.is("login") ? "email" : "login";
-            if (end.profile.count(wanted) == 0 && other.count(wanted) > 0 && !person.trustsAsMatch(personOf(other))) {
+            if (end.profile.count(wanted) == 0 && other.count(wanted) > 0 && !person.trustsAsMatch(other.person())) {
                 return true;
             }
         }
@@ -128,12 +159,12 @@ record Holds(Policy policy) {
                                 person.heldContacts.stream(),
                                 person.lostContacts.stream().filter(_ -> !claim.hasLostAnEmail()))
                         .filter(kind -> end.profile.count(kind) == 0 && other.count(kind) > 0)
+                        .filter(kind -> !kind.equals("phone")
+                                || other.oldestPhone()
+                                        .filter(phone -> phone.wasWithLogin && person.equals(phone.namedBy))
+                                        .isEmpty())
                         .anyMatch(kind ->
-                                (kind.equals("phone") && !person.introduced) || !person.trustsAsMatch(personOf(other)));
-    }
-
-    private static @Nullable Member personOf(Profile profile) {
-        return profile.oldestLogin != null ? profile.oldestLogin : profile.oldestEmail;
+                                (kind.equals("phone") && !person.introduced) || !person.trustsAsMatch(other.person()));
     }
 
     /** For a pair between two profiles. */
@@ -179,6 +210,9 @@ record Holds(Policy policy) {
         if (!policy.confirmEmails() || !subject.isLoginOrEmail()) {
             return false;
         }
+        if (claim.ends().stream().anyMatch(end -> goesToACardsHolder(end, claim.otherThan(end), subject))) {
+            return true;
+        }
         List<Member> unknown =
                 claim.ends().stream().filter(end -> !knows(subject, end)).toList();
         if (unknown.size() != 1 || !unknown.getFirst().isEmailOrPhone()) {
@@ -192,6 +226,17 @@ record Holds(Policy policy) {
         return (isASecond && !hasOtherSpelling(subject, stranger))
                 || isIntroducedElsewhere(subject, stranger)
                 || isIntroducedElsewhere(stranger, subject);
+    }
+
+    private static boolean goesToACardsHolder(Member contact, Member card, Member subject) {
+        Claim own = subject.claims.get(contact);
+        return contact.isEmailOrPhone()
+                && own != null
+                && own.reason == HoldReason.UNCONFIRMED
+                && Identifiers.rank(card.key) == Identifiers.OWN_TYPES
+                && card.profile.person() != null
+                && card.profile.id != subject.profile.id
+                && card.profile.id != contact.profile.id;
     }
 
     private boolean hasOtherSpelling(Member subject, Member email) {

@@ -5,11 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The types and the order of identifiers, which are strings of the form {@code type:value}. */
 public final class Identifiers {
+    static final int OWN_TYPES = 3;
+
     static final Comparator<String> BY_BYTES = (a, b) -> Arrays.compareUnsigned(a.getBytes(UTF_8), b.getBytes(UTF_8));
 
     public static final Comparator<String> STRONGEST_FIRST = Comparator.comparingInt(Identifiers::rank)
@@ -46,6 +51,14 @@ public final class Identifiers {
         };
     }
 
+    /** Whether a policy's weak types can decide which of the two is the better anchor. */
+    static boolean areRankedByPolicy(String one, String other) {
+        List<String> kinds =
+                Stream.of(one, other).map(each -> kindOfType(typeOf(each))).toList();
+        return Collections.disjoint(kinds, List.of("login", "device", "cookie"))
+                && !List.of("email", "phone").containsAll(kinds);
+    }
+
     static int rank(String identifier) {
         return switch (typeOf(identifier)) {
             case "login" -> 0;
@@ -53,7 +66,7 @@ public final class Identifiers {
             case "phone", "phone_sha256" -> 2;
             case "device" -> 4;
             case "cookie" -> 5;
-            default -> 3;
+            default -> OWN_TYPES;
         };
     }
 }

@@ -60,11 +60,14 @@ final class Member {
     boolean contested;
     boolean heldAsAFirstPhone;
 
-    /** For a phone, the first login that named it, unless that pair was reverted. */
+    /** For a phone, the first login that named it, unless that pair was reverted, or the last that is known to have had it. */
     @Nullable
     Member namedBy;
 
-    private boolean distrustsMatch;
+    /** For a phone, whether it was in that login's profile. */
+    boolean wasWithLogin;
+
+    boolean distrustsMatch;
 
     private final Map<String, Integer> everPaired = HashMap.newHashMap(1);
 

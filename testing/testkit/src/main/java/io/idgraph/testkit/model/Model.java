@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Model {
     private static final int IDENTIFIERS_MAX = 16;
     private static final Set<Op> NEVER_DUPLICATES = EnumSet.of(Op.LINK, Op.EXPIRE, Op.CONCEAL, Op.DETACH);
+    private static final Set<Op> TAKE_PHONES_AWAY = EnumSet.of(Op.UNLINK, Op.HOLD, Op.BLOCK, Op.EXPIRE, Op.ERASE);
 
     private final Profiles profiles = new Profiles();
     private final Spellings spellings = new Spellings();
@@ -218,6 +219,10 @@ public final class Model {
         if (isRemembered && !remembered.add(new Event(event.op(), event.id(), Event.NO_TS, keys))) {
             return Outcome.of(Status.DUPLICATE);
         }
+        if (TAKE_PHONES_AWAY.contains(event.op())
+                && !(event.isOfRevert() && Set.of(Op.UNLINK, Op.HOLD).contains(event.op()))) {
+            stored(event).forEach(member -> claims.rememberPhones(member.profile, event.op()));
+        }
         return switch (event.op()) {
             case LINK, RELEASE -> claimWhatCounts(event);
             case RETRY -> claim(event, Event.pairsOf(keys));
@@ -250,10 +255,11 @@ public final class Model {
     }
 
     private Outcome claimWhatCounts(Event event) {
-        claims.isResent = event.op() == Op.LINK
-                && event.id() != null
-                && !remembered.add(
-                        Event.of(Op.LINK, event.id(), event.identifiers().toArray(String[]::new)));
+        boolean isKnownById = event.op() == Op.LINK && event.id() != null;
+        Event name = Event.of(
+                Op.LINK, String.valueOf(event.id()), event.identifiers().toArray(String[]::new));
+        claims.isResent = isKnownById && !remembered.add(name);
+        claims.isResentConfirmation = isKnownById && event.confirmed() && !remembered.add(name.asConfirmed());
         boolean releasesErased =
                 event.op() == Op.RELEASE && event.identifiers().stream().anyMatch(this::isErased);
         List<String> admitted = releasesErased ? List.of() : floors.admit(withoutResent(event), event.ts(), horizons);
@@ -276,13 +282,15 @@ public final class Model {
                     barred.isEmpty() ? Status.ALIASES_ALONE : expired.equals(barred) ? Status.EXPIRED : Status.ERASED;
             return new Outcome(status, Map.of(), false, ignored);
         }
-        String anchor = spellings.key(anchorAmong(counted.stream().filter(each -> !policy.isAlias(each)))
-                .orElseThrow());
+        List<String> anchors =
+                counted.stream().filter(each -> !policy.isAlias(each)).toList();
         List<String> fresh = counted.stream()
                 .filter(each -> event.op() != Op.LINK
-                        || !policy.isAlias(each)
                         || find(each) != null
-                        || !claims.isStale(Pair.of(anchor, each), event))
+                        || !(claims.isResent
+                                || (policy.isAlias(each)
+                                        && claims.isStale(Pair.of(anchorOf(each, anchors, event), each), event))))
+                .map(each -> claims.isResent && find(each) != null ? shown(each) : each)
                 .toList();
         Event rest = fresh.equals(event.identifiers())
                 ? event
@@ -297,24 +305,35 @@ public final class Model {
                 Comparator.comparingInt(each -> Member.ownerClassOf(Identifiers.kindOfType(Identifiers.typeOf(each)))));
     }
 
-    /** Those without an alias, and then each alias with the anchor. */
-    private List<Pair> pairsTried(List<Pair> all, List<Member> named) {
-        Set<String> aliases = named.stream()
+    /** The key of the strongest, unless the link has come before and found another the strongest, under another policy. */
+    private String anchorOf(String alias, List<String> others, Event event) {
+        String best = spellings.key(anchorAmong(others.stream()).orElseThrow());
+        return others.stream()
+                .map(spellings::key)
+                .filter(rival -> event.op() == Op.LINK
+                        && Identifiers.areRankedByPolicy(best, rival)
+                        && claims.hasSeen(Pair.of(rival, alias), event)
+                        && !claims.hasSeen(Pair.of(best, alias), event))
+                .findFirst()
+                .orElse(best);
+    }
+
+    /** Those without an alias, and then each alias with its anchor. */
+    private List<Pair> pairsTried(List<Pair> all, List<Member> named, Event event) {
+        List<String> aliases = named.stream()
                 .filter(member -> member.isAlias)
                 .map(member -> member.key)
-                .collect(Collectors.toSet());
-        Optional<String> anchor = anchorAmong(
-                        named.stream().filter(member -> !member.isAlias).map(member -> member.name))
-                .map(spellings::key);
-        Map<Long, List<Pair>> byAliases = all.stream()
-                .collect(Collectors.groupingBy(pair -> Stream.of(pair.stronger(), pair.weaker())
-                        .filter(aliases::contains)
-                        .count()));
+                .toList();
+        List<String> others = named.stream()
+                .filter(member -> !member.isAlias)
+                .map(member -> member.name)
+                .toList();
         return Stream.concat(
-                        byAliases.getOrDefault(0L, List.of()).stream(),
-                        byAliases.getOrDefault(1L, List.of()).stream()
-                                .filter(pair ->
-                                        List.of(pair.stronger(), pair.weaker()).contains(anchor.orElseThrow())))
+                        all.stream()
+                                .filter(pair -> !aliases.contains(pair.stronger()) && !aliases.contains(pair.weaker())),
+                        aliases.stream()
+                                .filter(_ -> !others.isEmpty())
+                                .map(alias -> Pair.of(anchorOf(alias, others, event), alias)))
                 .toList();
     }
 
@@ -406,7 +425,7 @@ public final class Model {
                 : event.identifiers().stream()
                         .map(each -> see(each, event.ts()))
                         .toList();
-        List<Pair> pairs = new ArrayList<>(event.op() == Op.RETRY ? allPairs : pairsTried(allPairs, named));
+        List<Pair> pairs = new ArrayList<>(event.op() == Op.RETRY ? allPairs : pairsTried(allPairs, named, event));
         for (Pair pair : List.copyOf(pairs)) {
             if (claims.keepsOnlyAMark(pair, event)) {
                 pairs.removeIf(each -> each.equals(pair) && claims.find(pair) == null);
@@ -433,17 +452,27 @@ public final class Model {
     }
 
     private Outcome hold(List<Pair> pairs, Event event) {
-        pairs.stream()
+        List<Claim> parted = pairs.stream()
                 .map(claims::find)
-                .filter(claim -> claim != null && claim.cut)
-                .forEach(Claim::uncut);
+                .filter(claim -> claim != null && (claim.cut || claim.linked))
+                .toList();
+        for (Claim claim : parted) {
+            claim.keepFor(claim.isOfLoginAndContact() && !event.isOfRevert() ? claim.first : null);
+            if (claim.cut) {
+                claim.uncut();
+                claims.putInLine(claim);
+            }
+        }
         List<Claim> links = pairs.stream()
                 .map(claims::find)
                 .filter(claim -> claim != null && claim.isLinked())
                 .toList();
         links.forEach(link -> claims.hold(link, HoldReason.SHARED));
         links.forEach(link -> link.deferred = event.saysItWas("deferred"));
-        links.forEach(link -> link.doubted |= event.saysItWas("doubted"));
+        if (event.saysItWas("doubted")) {
+            links.forEach(claims::dateConfirmation);
+            links.forEach(link -> link.doubted = true);
+        }
         links.stream()
                 .filter(link -> event.saysItWas("first") && link.isOfMatches())
                 .forEach(link -> link.ends().forEach(Member::trustMatch));
@@ -481,7 +510,10 @@ public final class Model {
                 linksOf(event).filter(link -> !provisional.contains(link)).toList();
         provisional.forEach(
                 link -> claims.hold(link, blocks.hasAnEndOf(link) ? HoldReason.BLOCKED : HoldReason.SHARED));
-        claims.cut(cut);
+        stored(event)
+                .forEach(member -> claims.cut(
+                        member.links().stream().filter(link -> !link.isHeld()).toList(),
+                        Rivals.holderOf(member.profile)));
         List<Claim> links = Stream.concat(provisional.stream(), cut.stream()).toList();
         repair.noteSplit(profiles.disconnect(links), position);
         return Outcome.of(Status.APPLIED);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,18 @@ public final class Profile {
     int count(String type) {
         boolean hashesCount = type.equals("email") || type.equals("phone");
         return countsByType.getOrDefault(type, 0) + (hashesCount ? countsByType.getOrDefault(type + "_sha256", 0) : 0);
+    }
+
+    /** The oldest login, or else the oldest email. */
+    @Nullable
+    Member person() {
+        return oldestLogin != null ? oldestLogin : oldestEmail;
+    }
+
+    Optional<Member> oldestPhone() {
+        return count("phone") == 0
+                ? Optional.empty()
+                : all.stream().filter(member -> member.is("phone")).min(Member.OLDEST_FIRST);
     }
 
     Stream<String> types() {

@@ -62,7 +62,7 @@ final class Repair {
 
     /** Only the pair's own ends count, and not whom they have merged with since. */
     OptionalLong causeOf(Claim claim, Policy policy) {
-        if (!claim.isHeld() || blocks.hasAnEndOf(claim)) {
+        if (!isOpen(claim)) {
             return OptionalLong.empty();
         }
         Stream<Long> unblocks = claim.ends().stream().map(lastUnblock::get);
@@ -155,11 +155,16 @@ final class Repair {
     private Stream<Claim> openHolds(Set<Member> members) {
         return members.stream()
                 .flatMap(member -> member.claims.values().stream())
-                .filter(claim -> claim.isHeld() && !blocks.hasAnEndOf(claim));
+                .filter(this::isOpen);
+    }
+
+    /** An alias waits for a newer link, unless only a block has kept it away. */
+    private boolean isOpen(Claim claim) {
+        return claim.isHeld() && !blocks.hasAnEndOf(claim) && (!claim.hasAlias() || claim.reason == HoldReason.BLOCKED);
     }
 
     private static Comparator<Claim> retryOrder(Policy policy) {
-        return Comparator.comparing((Claim claim) -> !claim.cut)
+        return Comparator.comparing((Claim claim) -> !(claim.cut || (claim.hasAlias() && claim.hasLinked)))
                 .thenComparing(claim -> claim.level(policy))
                 .thenComparingInt(claim -> Identifiers.rank(claim.first.key))
                 .thenComparing(claim -> claim.doubted)

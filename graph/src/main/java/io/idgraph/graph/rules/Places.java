@@ -1,0 +1,129 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.draft.End;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Limits;
+import io.idgraph.graph.policy.Party;
+import io.idgraph.graph.policy.Strength;
+import io.idgraph.graph.profile.FirstClaim;
+import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.LinkFlags;
+import io.idgraph.graph.profile.Member;
+import io.idgraph.graph.profile.Partners;
+import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.state.Claim;
+import io.idgraph.graph.state.Home;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whose claim came first. Unconfirmed, an email or a phone goes only to the earliest claim that still stands, and an
+ * alias always does. A claim is a held pair, so it ends with that pair and with nothing else. Whoever had the value until a
+ * block or a hold comes first, and then the logins that named it as their first, in the order of the log.
+ *
+ * <p>Editions before the seventh keep no places.
+ */
+final class Places {
+    private Places() {}
+
+    /** Gives a pair that is being held its place at the end of the line, or leaves it the one that it has, or none. */
+    static Claim inLine(End a, End b, Claim held, Home home) {
+        if (held.is(Claim.KEPT)) {
+            return held;
+        }
+        End login = a.kind == Kind.LOGIN ? a : b;
+        Kind contact = a.kind == Kind.LOGIN ? b.kind : a.kind;
+        if (!areLoginAndContact(a, b)) {
+            return held;
+        }
+        boolean isHers = held.is(LinkFlags.CONFIRMED)
+                || (!held.is(LinkFlags.DOUBTED) && login.profile().count(contact) == 0);
+        // A blocked placeholder names every customer's email.
+        boolean isOneOfMany =
+                held.claimant() == FirstClaim.NOBODY && held.reason() == HoldReason.BLOCKED && login.isBlockedIn(home);
+        return held.claimedBy(isHers && !isOneOfMany ? FirstClaim.nameOf(login.age()) : FirstClaim.NOBODY);
+    }
+
+    /** Whose claims a block of this member suspends. It must be asked before any pair is cut. */
+    static long holderOf(End blocked) {
+        long earlier = blocked.firstClaim().holder();
+        return earlier > FirstClaim.NOBODY
+                ? earlier
+                : FirstClaim.nameOf(blocked.person().age());
+    }
+
+    /** For a link that a block cuts. A browser says too little about whose its other end is. */
+    static Claim suspended(End a, End b, Claim cut, long holder, Limits limits) {
+        if (a.isAlias() || b.isAlias()) {
+            return cut.keptFor(FirstClaim.nameOf(a.isAlias() ? b.age() : a.age()));
+        }
+        return a.level(limits).orLower(b.level(limits)) == Strength.BROWSER ? cut : cut.keptFor(holder);
+    }
+
+    /** For a linked or cut pair that an operator holds. */
+    static Claim parted(End a, End b, Claim held) {
+        End login = a.kind == Kind.LOGIN ? a : b;
+        return held.keptFor(areLoginAndContact(a, b) ? FirstClaim.nameOf(login.age()) : FirstClaim.NOBODY);
+    }
+
+    /** Tells one end what has become of a pair's place. Each claim is null unless the pair was, or is, held. */
+    static void count(End end, Partners.Editor partners, @Nullable Claim from, @Nullable Claim to) {
+        if (from == null
+                || to == null
+                || from.claimant() != to.claimant()
+                || from.is(Claim.KEPT) != to.is(Claim.KEPT)) {
+            count(end, partners, from, -1);
+            count(end, partners, to, 1);
+        }
+    }
+
+    /**
+     * Whether joining the two would give one of them an email or a phone out of turn.
+     *
+     * @param isInOrder whether the caller tries the held pairs in the order in which they came
+     */
+    static boolean passesAClaim(Party a, Party b, boolean isInOrder) {
+        FirstClaim onA = a.firstClaim();
+        FirstClaim onB = b.firstClaim();
+        return takes(a, onA, b, isInOrder ? onB.holder() : onB.best())
+                || takes(b, onB, a, isInOrder ? onA.holder() : onA.best());
+    }
+
+    /** Whether the alias, which is alone, waits for an anchor other than this one. */
+    static boolean isKeptFrom(Party alias, Party anchor) {
+        long holder = alias.firstClaim().holder();
+        return holder != FirstClaim.NOBODY
+                && holder != FirstClaim.nameOf(anchor.member().age());
+    }
+
+    private static boolean takes(Party taker, FirstClaim onTaker, Party claimed, long claimant) {
+        if (onTaker.awaitsAPhone() && claimed.profile().count(Kind.PHONE) > 0) {
+            return true;
+        }
+        if (claimant == FirstClaim.NOBODY || isOrHasMet(taker.person(), claimant)) {
+            return false;
+        }
+        return taker.profile().count(Kind.LOGIN) > 0
+                || (FirstClaim.isABarePhone(claimed.profile())
+                        && FirstClaim.hasMoreThanAPhone(taker.profile())
+                        && (claimant == FirstClaim.SEVERAL || claimant != onTaker.best()));
+    }
+
+    /** A guest's claim passes to the login that she signs up with, and a login's to her first email. */
+    private static boolean isOrHasMet(Member person, long claimant) {
+        return claimant != FirstClaim.SEVERAL
+                && (FirstClaim.nameOf(person.age()) == claimant || History.isMatchOf(person.history(), claimant - 1));
+    }
+
+    private static void count(End end, Partners.Editor partners, @Nullable Claim held, int sign) {
+        if (held != null
+                && held.claimant() != FirstClaim.NOBODY
+                && held.claimant() != FirstClaim.nameOf(end.age())
+                && end.kind != Kind.LOGIN) {
+            partners.countClaim(held.claimant(), held.is(Claim.KEPT), sign);
+        }
+    }
+
+    private static boolean areLoginAndContact(End a, End b) {
+        return (a.kind == Kind.LOGIN && b.kind.isContact()) || (b.kind == Kind.LOGIN && a.kind.isContact());
+    }
+}
