@@ -1,8 +1,9 @@
 import { reload } from "./address.js";
 import { leavesDoubt } from "./api.js";
 import { html, setChildren } from "./dom.js";
-import { Erasure, extentOfErasure } from "./erasure.js";
+import { Erasure, extentOf } from "./erasure.js";
 import { outcomeOf } from "./outcomes.js";
+import { extentOfRelease, extentOfRetraction, pastHorizons } from "./pair-effects.js";
 import { leftByBlock, needsRejoin, rejoin } from "./rejoin.js";
 import { visible } from "./text.js";
 import { identifierLabel } from "./view.js";
@@ -12,9 +13,10 @@ import { announce, button, failedWriteNotice, hint, notice, row } from "./widget
  * @import { Hold, LinkedProfile, Op } from "./api.js"
  * @import { Child } from "./dom.js"
  * @import { View } from "./view.js"
- * @typedef {{verb: string, question: string, effect: string, extent?: Element}} Wording
+ * @typedef {{verb: string, question: string, effect: string, extent?: Child[] | Promise<Child[]>}} Wording
  * @typedef {{afterwards?: () => void, ts?: number, suppress?: boolean, severalPeople?: boolean,
- *   shown?: LinkedProfile}} Options `afterwards` brings the page up to date, and `shown` is what an erasure is to remove
+ *   shown?: LinkedProfile, onErased?: () => void}} Options `afterwards` brings the page up to date, and `shown` is
+ *   what an erasure is to remove
  */
 
 const REREAD_MS = 1000;
@@ -126,17 +128,21 @@ function adminButton(view, { verb }, identifiers, onClick) {
  * @param {Options} options
  */
 export function confirmAction(view, op, identifiers, options = {}) {
-  const { afterwards = reload, ts, suppress, severalPeople, shown } = options;
+  const { afterwards = reload, suppress, severalPeople, shown, onErased } = options;
   const erasure = shown && new Erasure(view.tenant, shown);
-  const wording = { ...wordingOf(op, options), extent: shown && extentOfErasure(shown, identifiers) };
+  const wording = { ...wordingOf(op, options), extent: extentOfAction(view, op, identifiers, shown) };
   const dialog = ask(view, wording, identifiers, afterwards, async (id) => {
+    const ts = options.ts === undefined ? undefined : await pastHorizons(view.tenant, identifiers, options.ts);
     const event = { op, id, identifiers, ts, suppress, if_one_person: op === "erase" ? !severalPeople : undefined };
     const result = erasure ? await erasure.send(event) : (await view.tenant.send([event]))[0];
     if (result.reason === "several_people") {
       return [
         notice("warning", "Nothing was erased", "This profile may be several people. Split it first, or confirm."),
-        actionButton(view, op, identifiers, { suppress, shown, severalPeople: true, afterwards: () => dialog.close() }),
+        actionButton(view, op, identifiers, { ...options, severalPeople: true, afterwards: () => dialog.close() }),
       ];
+    }
+    if (result.status !== "refused" && result.removed !== 0) {
+      onErased?.();
     }
     const read = () => outcomeOf(view, event, result);
     const [first = ""] = identifiers;
@@ -151,6 +157,14 @@ export function confirmAction(view, op, identifiers, options = {}) {
     }
     return [await read(), mayRejoin && rejoinButton(view, first)];
   });
+}
+
+/** @param {View} view @param {Op} op @param {string[]} identifiers @param {LinkedProfile} [shown] */
+function extentOfAction({ tenant }, op, identifiers, shown) {
+  if (op === "release") {
+    return extentOfRelease(tenant, identifiers);
+  }
+  return op === "unlink" ? extentOfRetraction(tenant, identifiers) : shown && [extentOf(shown, identifiers)];
 }
 
 /** A retracted pair is listed nowhere. @param {View} view @param {string[]} pair */
@@ -197,6 +211,7 @@ function ask(view, { verb, question, effect, extent }, identifiers, afterwards, 
   // One ID for all attempts, so that sending again after a lost answer cannot act twice.
   const eventId = `console-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
   const outcome = html("div", { class: "stack" });
+  const extentShown = html("div", { class: "stack" });
   const close = button("Cancel", () => dialog.close(), { autofocus: true });
   const confirm = button(verb, send, { class: "primary" });
   const dialog = html(
@@ -204,7 +219,7 @@ function ask(view, { verb, question, effect, extent }, identifiers, afterwards, 
     { "aria-label": question },
     html("h2", {}, question),
     html("ul", {}, ...identifiers.map((identifier) => html("li", {}, identifierLabel(identifier)))),
-    extent,
+    extentShown,
     hint(`In the tenant ${view.tenant.name}. ${effect}`),
     outcome,
     html("div", { class: "row buttons" }, close, confirm),
@@ -213,8 +228,24 @@ function ask(view, { verb, question, effect, extent }, identifiers, afterwards, 
   let sending = false;
   let inDoubt = false;
   let closesWithPage = false;
+  const extentRead = showExtent();
+
+  async function showExtent() {
+    confirm.ariaDisabled = "true";
+    try {
+      setChildren(extentShown, ...((await extent) ?? []));
+    } catch {
+      setChildren(extentShown, hint("Whom this affects could not be read."));
+    }
+    extentShown.hidden = !extentShown.hasChildNodes();
+    confirm.ariaDisabled = null;
+  }
 
   async function send() {
+    // A press that came before the extent is no consent to it.
+    if (confirm.ariaDisabled && (await extentRead.then(() => !extentShown.hidden || !dialog.open || sending))) {
+      return;
+    }
     sent = sending = true;
     dialog.setAttribute("closedby", "none");
     confirm.disabled = close.disabled = true;

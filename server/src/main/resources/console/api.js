@@ -42,6 +42,11 @@ const TIMEOUT_MS = 20_000;
 const EXPIRY_MS = 8000;
 const LARGEST_PAGE = "1000";
 const LOOKUPS_PER_REQUEST = 1000;
+/** Listing a tenant's types reads all of it, so the list is kept this many times as long as that took. */
+const TYPES_KEPT_TIMES = 20;
+
+/** @type {Map<string, {names: string[], until: number}>} By the tenant's ID. */
+const keptTypes = new Map();
 
 export class ApiError extends Error {
   /** @param {string} code @param {string} message @param {number} status */
@@ -267,6 +272,19 @@ export class TenantApi {
   /** @param {number} atLeast @returns {Promise<Stats>} */
   stats(atLeast) {
     return this.#get("stats", { at_least: String(atLeast) });
+  }
+
+  /** The types that its policy names, and those of which it lately had identifiers. */
+  async types() {
+    const began = performance.now();
+    const { tenant_id: id, alias_types: aliases = [], weak_types: weak } = await this.summary();
+    let kept = keptTypes.get(id);
+    if (!kept || kept.until < began) {
+      const names = Object.keys((await this.stats(0)).identifiers_by_type);
+      kept = { names, until: began + TYPES_KEPT_TIMES * (performance.now() - began) };
+      keptTypes.set(id, kept);
+    }
+    return [...kept.names, ...aliases, ...weak];
   }
 
   /** @returns {Promise<{refusals: Refusal[]}>} */

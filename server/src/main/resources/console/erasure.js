@@ -11,8 +11,8 @@ const PERSONAL = /^(?:login|email|email_sha256):/;
 
 const MOST_NAMED = 12;
 
-/** Who would go, for the question before an erasure. @param {LinkedProfile} shown @param {string[]} named */
-export function extentOfErasure({ size, links, truncated }, named) {
+/** Who is in a profile, for the question before an action. @param {LinkedProfile} shown @param {string[]} named */
+export function extentOf({ size, links, truncated }, named, whose = "The profile") {
   const members = [...new Set([...named, ...links.flatMap(({ pair }) => pair)])];
   const logins = members.filter((member) => member.startsWith("login:"));
   const emails = members.filter((member) => PERSONAL.test(member) && !member.startsWith("login:"));
@@ -21,7 +21,7 @@ export function extentOfErasure({ size, links, truncated }, named) {
   return html(
     "div",
     { class: "extent" },
-    html("p", {}, `The profile has ${count(size, "identifier")}, with ${among}.`),
+    html("p", {}, `${whose} has ${count(size, "identifier")}, with ${among}.`),
     ...personal.slice(0, MOST_NAMED).map((member) => html("p", {}, identifierLabel(member, 64))),
     personal.length > MOST_NAMED && html("p", {}, `And ${number(personal.length - MOST_NAMED)} more.`),
   );
@@ -71,7 +71,7 @@ export class Erasure {
 }
 
 /** @param {unknown} error */
-function ignoreUnknown(error) {
+export function ignoreUnknown(error) {
   if (error instanceof ApiError && error.code === "unknown_identifier") {
     return undefined;
   }

@@ -57,7 +57,7 @@ export function notFoundNotice(error, addressOf) {
 }
 
 /** @param {View} view @param {string} typed @param {Found} found */
-async function knownProfile(view, typed, { identifier, others, redirectedFrom }) {
+async function knownProfile(view, typed, { identifier, others, redirectedFrom, lacksTypes }) {
   const [profile, isBlocked] = await Promise.all([view.tenant.links(identifier), view.tenant.isBlocked(identifier)]);
   return [
     redirectedFrom &&
@@ -66,6 +66,7 @@ async function knownProfile(view, typed, { identifier, others, redirectedFrom })
     ![identifier, profile.profile_id, redirectedFrom].includes(typed) &&
       hint("Looked up ", html("bdi", {}, shorten(visible(typed), 120)), " as ", identifierLabel(identifier), "."),
     others.length > 0 && notice("warning", "It also matches", ...others.map((other) => view.link(other))),
+    lacksTypes && notice("warning", "It may match somebody else too", "The tenant's own types could not be tried."),
     facts({
       "Profile ID": html("code", {}, profile.profile_id),
       Identifiers: number(profile.size),
@@ -84,12 +85,17 @@ async function knownProfile(view, typed, { identifier, others, redirectedFrom })
 function privacy(view, identifier, profile) {
   const outcome = html("div");
   const logins = new Set(profile.links.flatMap((link) => link.pair).filter((end) => end.startsWith("login:")));
+  const address = view.profileAddress(identifier);
+  let isErased = false;
   // Once this person is gone, the text that found them might find another.
   function afterwards() {
-    afterErasure = view.profileAddress(identifier);
-    go(afterErasure);
+    afterErasure = isErased ? address : undefined;
+    go(address);
   }
-  const erasure = { shown: profile, afterwards };
+  function onErased() {
+    isErased = true;
+  }
+  const erasure = { shown: profile, afterwards, onErased };
 
   async function download() {
     try {

@@ -3,13 +3,15 @@ import { trimmed } from "./text.js";
 
 /**
  * @import { TenantApi } from "./api.js"
- * @typedef {{identifier: string, others: string[], redirectedFrom?: string}} Found
+ * @typedef {{identifier: string, others: string[], redirectedFrom?: string, lacksTypes?: boolean}} Found
  */
 
 const PROFILE_ID = /^p[0-9a-f]{16}$/;
 const EMAIL = /[^\s<>()[\]",;:'\p{Pi}\p{Pf}„‚][^\s<>()[\]",;:“”„«»]*@[\p{L}\p{M}\p{N}_-]+(?:\.[\p{L}\p{M}\p{N}_-]+)+/gu;
-/** Japanese and Chinese put no space around an address. */
-const ASCII_EMAIL = /[\w.%+-]{1,64}@[a-z\d-]+(?:\.[a-z\d-]+)+/gi;
+/** Japanese and Chinese put no space around an address. The end of a name in Latin letters is somebody else's. */
+const ASCII_EMAIL =
+  /(?<![\w.%+\p{sc=Latin}\p{M}-]|[\d\p{sc=Latin}]['‘’ʼ´`])[\w.%+-]{1,64}@[a-z\d-]+(?:\.[a-z\d-]+)+/giu;
+const CURLY_APOSTROPHE = /(?<=\p{L})[‘’ʼ´](?=\p{L})/gu;
 const SHA_256 = /\b[\da-f]{64}\b/i;
 /** The whole text, but for a label. Digits in a sentence are as likely an order's number. */
 const PHONE = /^(?:\p{L}+[.:]\s*)?(\(?\+?(?:[\s().\p{Pd}/]*\d){7,15})\.?$/u;
@@ -17,6 +19,7 @@ const CONTACT_LABEL = /^(?:e-?mail|mailto|from|to|phone|tel|mobile)\s*:/i;
 /** Every character of it may belong to the address. */
 const EXACT_EMAIL = /^email\s*:\s*[^\s\p{Cf}<>@:]+@[\p{L}\p{M}\p{N}_.-]*[\p{L}\p{M}\p{N}]$/iu;
 const ID_TYPES = ["login", "device", "cookie"];
+const CONTACT_TYPE = /^(?:email|phone)(?:_sha256)?$/;
 const MOST_EMAILS = 5;
 
 /** The likeliest reading of a text is unknown, though others may be known. */
@@ -40,11 +43,11 @@ export async function search(tenant, typed) {
     const profile = await tenant.profile(typed);
     return { identifier: profile.identifiers[0], others: [], redirectedFrom: profile.redirected_from };
   }
-  const { tried, answers, known } = await lookUp(tenant, typed);
+  const { tried, answers, known, lacksTypes } = await lookUp(tenant, typed);
   const likeliest = answers.findIndex((answer) => !(answer instanceof ApiError));
   const identifier = answers[likeliest];
   if (typeof identifier === "string") {
-    return { identifier, others: known.filter((other) => other !== identifier) };
+    return { identifier, others: known.filter((other) => other !== identifier), lacksTypes };
   }
   const guessed = await Promise.all(guesses(typed).map((guess) => tenant.spelling(guess).catch(keepIfInvalid)));
   const suggestions = [...new Set([...known, ...guessed.filter((answer) => typeof answer === "string")])];
@@ -58,7 +61,7 @@ export async function search(tenant, typed) {
 
 /** Readings that are too loose to act on, and are only ever offered. @param {string} typed */
 function guesses(typed) {
-  const text = withoutInvisibles(typed);
+  const text = withoutInvisibles(typed).replace(CURLY_APOSTROPHE, "'");
   const emails = [...text.split("|").flatMap((part) => part.match(EMAIL) ?? []), ...(text.match(ASCII_EMAIL) ?? [])];
   const hash = SHA_256.exec(text)?.[0];
   return [
@@ -108,13 +111,15 @@ export async function blockedReading(tenant, typed) {
 
 /** Each reading's answer is its spelling, undefined, or why it is not valid. @param {TenantApi} tenant @param {string} typed */
 async function lookUp(tenant, typed) {
-  const tried = [...new Set(readings(typed))];
+  const types = /[:@]/.test(typed) ? [] : await tenant.types().catch(() => undefined);
+  const tried = [...new Set(readings(typed, types))];
   const answers = await Promise.all(tried.map((reading) => tenant.spelling(reading).catch(keepIfInvalid)));
-  return { tried, answers, known: [...new Set(answers.filter((answer) => typeof answer === "string"))] };
+  const known = [...new Set(answers.filter((answer) => typeof answer === "string"))];
+  return { tried, answers, known, lacksTypes: !types };
 }
 
-/** The identifiers that a text may stand for, the likeliest first. @param {string} typed */
-function readings(typed) {
+/** The identifiers that a text may stand for, the likeliest first. @param {string} typed @param {string[]} types */
+function readings(typed, types = []) {
   const contacts = contactReadings(typed);
   if (typed.includes(":")) {
     // A label has a space after its colon, and a type has none.
@@ -122,7 +127,8 @@ function readings(typed) {
   }
   const text = withoutInvisibles(typed);
   const isProse = contacts.length > 0 && /[\s<(+]/.test(text);
-  const ids = (/** @type {string} */ value) => (isProse ? [] : ID_TYPES.map((type) => `${type}:${value}`));
+  const idTypes = [...ID_TYPES, ...types.filter((type) => !CONTACT_TYPE.test(type))];
+  const ids = (/** @type {string} */ value) => (isProse ? [] : idTypes.map((type) => `${type}:${value}`));
   const exact = text === typed ? [] : [...(/^\S+@\S+$/.test(typed) ? [`email:${typed}`] : []), ...ids(typed)];
   return [...exact, ...contacts, ...ids(text)];
 }
