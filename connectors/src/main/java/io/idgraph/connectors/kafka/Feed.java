@@ -240,7 +240,8 @@ final class Feed implements ConsumerRebalanceListener {
         }
         Map<TopicPartition, OffsetAndMetadata> stored = new HashMap<>();
         reached.forEach((partition, progress) -> stored.put(
-                partition, positions.toStored(progress.offset(), storesBookmarks ? progress.bookmarks() : null)));
+                partition,
+                positions.toStored(partition, progress.offset(), storesBookmarks ? progress.bookmarks() : null)));
         try {
             asMember(() -> {
                 consumer.commitSync(stored, KafkaSettings.CALL_TIMEOUT);

@@ -79,7 +79,9 @@ final class FirstStart {
         (age == null ? ends.of(partitions) : atTimes(starts)).forEach((partition, at) -> {
             String label = labels.get(partition);
             if (label != null) {
-                starts.put(partition, Positions.toStored(new OffsetAndMetadata(at.offset(), at.leaderEpoch(), label)));
+                starts.put(
+                        partition,
+                        Positions.toStored(new OffsetAndMetadata(at.offset(), at.leaderEpoch(), label), false, ""));
             }
         });
         return starts;

@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -39,7 +40,11 @@ final class Positions {
     private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
     private static final String ID_PREFIX = "topic-id=";
     private static final String BOOKMARKS = ";bookmarks=";
-    private static final Pattern WITH_EPOCH = Pattern.compile("(.*);leader-epoch=(\\d{1,9})");
+    private static final String EPOCH = ";leader-epoch=";
+    private static final Pattern WITH_EPOCH = Pattern.compile("(.*)" + EPOCH + "(\\d{1,9})");
+
+    /** A leading zero marks an epoch that {@linkplain RecordEpochs#isFloor is a floor}, and keeps it readable for 0.6.0. */
+    private static final Pattern FLOOR_EPOCH = Pattern.compile(EPOCH + "0\\d");
 
     /** Not the oldest that is left: if Kafka has deleted any, the next poll then says so. */
     private static final OffsetAndMetadata FIRST_OFFSET = new OffsetAndMetadata(0);
@@ -52,6 +57,7 @@ final class Positions {
     private final KafkaSettings settings;
     private final String naming;
     private final InstantSource clock;
+    private final RecordEpochs epochs = new RecordEpochs();
     private final Set<TopicPartition> unchecked = new HashSet<>();
     /** Unchecked ones whose brokers did not answer. Asking at every poll would hold up the others. */
     private final Set<TopicPartition> offline = new HashSet<>();
@@ -99,6 +105,7 @@ final class Positions {
         partitions.forEach(labels::remove);
         partitions.forEach(starts::remove);
         partitions.forEach(reached::remove);
+        partitions.forEach(epochs::forget);
     }
 
     /** These must stay paused. */
@@ -144,14 +151,16 @@ final class Positions {
      * An offset may be committed to a later topic of its name. If it had its epoch in Kafka's own field, the consumer
      * would then take that topic's leader for an outdated one, and never fetch from it.
      */
-    static OffsetAndMetadata toStored(OffsetAndMetadata offset) {
-        String epoch = offset.leaderEpoch().map(it -> ";leader-epoch=" + it).orElse("");
-        return new OffsetAndMetadata(offset.offset(), offset.metadata() + epoch);
+    static OffsetAndMetadata toStored(OffsetAndMetadata offset, boolean isFloor, String further) {
+        String epoch = offset.leaderEpoch()
+                .map(it -> EPOCH + (isFloor ? "0" : "") + it)
+                .orElse("");
+        return new OffsetAndMetadata(offset.offset(), offset.metadata() + epoch + further);
     }
 
-    OffsetAndMetadata toStored(OffsetAndMetadata offset, @Nullable Bookmarks bookmarks) {
+    OffsetAndMetadata toStored(TopicPartition partition, OffsetAndMetadata offset, @Nullable Bookmarks bookmarks) {
         String further = bookmarks == null || bookmarks.behind().isEmpty() ? "" : BOOKMARKS + bookmarks.toText(naming);
-        return new OffsetAndMetadata(offset.offset(), toStored(offset).metadata() + further);
+        return toStored(offset, epochs.isFloor(partition, offset), further);
     }
 
     private static OffsetAndMetadata fromStored(OffsetAndMetadata stored) {
@@ -171,6 +180,9 @@ final class Positions {
             Membership.ifAssigned(() -> seek(partition, offset));
         } else {
             startAt(partition, new OffsetAndMetadata(bookmarks.ahead(), offset.leaderEpoch(), ""), bookmarks.behind());
+        }
+        if (FLOOR_EPOCH.matcher(parts[0]).find()) {
+            epochs.resumeAt(partition, offset);
         }
     }
 
@@ -198,11 +210,20 @@ final class Positions {
             String label = present.get(partition);
             if (label == null || !labels.containsKey(partition)) {
                 goBackFor(partition, records.records(partition).getFirst());
-            } else if (!relabel(partition, label)) {
+            } else if (!relabel(partition, label) && isSameHistory(partition, records.records(partition))) {
                 confirmed.add(partition);
             }
         }
         return confirmed;
+    }
+
+    private boolean isSameHistory(TopicPartition partition, List<? extends ConsumerRecord<?, ?>> records) {
+        if (epochs.admit(partition, records)) {
+            return true;
+        }
+        goBackFor(partition, records.getFirst());
+        reset(new OffsetOutOfRangeException(Map.of(partition, records.getFirst().offset())));
+        return false;
     }
 
     /** For reading a partition again. The epoch that was reached since shows a cut before this offset too. */
@@ -373,6 +394,7 @@ final class Positions {
     private void seek(TopicPartition partition, OffsetAndMetadata offset) {
         consumer.seek(partition, offset);
         reached.remove(partition);
+        epochs.forget(partition);
         reach(partition, offset.offset(), offset.leaderEpoch());
     }
 

@@ -6,6 +6,8 @@ import java.time.Instant;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A broker loses the tail of a partition, and producers write past the source's position before it fetches again. */
@@ -116,6 +118,23 @@ class CutLogTest extends FeedFixture {
         cutAndRefill();
 
         assertThat(saved).contains("new5", "new24");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAFormerLeaderHasBroughtItsLongerTailBack(boolean restarts) {
+        kafka.produce(well, 5, "old");
+        kafka.elect(well, 5);
+        kafka.produce(well, 6, "second");
+        steps(3);
+
+        kafka.electFirstAgain(well, 5, 15, "first");
+        if (restarts) {
+            start();
+        }
+        steps(5);
+
+        assertThat(saved).contains("first5", "first14");
     }
 
     @Test

@@ -132,6 +132,13 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
         epochEnds.get(partition).add((long) end);
     }
 
+    /** The first leader takes over again, with its own records from one offset to another. */
+    void electFirstAgain(TopicPartition partition, int from, int end, String value) {
+        elect(partition, from);
+        produce(partition, end - from, value);
+        epochEnds.get(partition).replaceAll(_ -> (long) end);
+    }
+
     /** A second consumer of the same brokers, for one partition at a time. */
     MockConsumer<byte[], byte[]> rereader() {
         return new MockConsumer<>("none") {
