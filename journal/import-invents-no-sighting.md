@@ -35,6 +35,20 @@ for anchors. A write key can ask nothing, so it gets the second line throughout.
 
 `POST T/retractions` is the walk that `subject` makes, for 1,000 identifiers and with a cursor. Nodes exchange no new message for it.
 
+## Cost
+
+Seconds of wall time, from three alternating runs of each release's command against one cluster of 0.6.1. Its three nodes shared
+three cores with the command, on a busy machine, and were still warming up in the first round.
+
+| File | 0.6.0 | Now |
+|---|---|---|
+| 8 rows | 1.5, 1.4, 1.3 | 1.5, 1.4, 1.3 |
+| A million rows with names and a country, which the exact checks now sort | 19.2, 14.7, 14.7 | 17.2, 15.5, 16.1 |
+| 842,000 dated rows in 250,000 groups, into an empty tenant | 33.7, 23.8, 25.3 | 30.1, 25.8, 26.2 |
+| The same again, as at a cut-over | 24.8, 20.4, 18.8 | 31.5, 27.4, 27.7 |
+
+Both gave the same report. The groups' sizes had a long tail, and none was refused.
+
 ## What is left
 
 Two groups that share a new identifier can still connect two parted profiles, as two live links could.

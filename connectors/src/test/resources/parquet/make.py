@@ -34,3 +34,5 @@ duckdb.sql(
     '6f1e1c1a-3c1b-4b8e-9d53-0a4f6f5f7a10'::UUID AS uuid, 'abc'::BLOB AS bytes, true AS flag, 48211::DOUBLE AS real,
     DATE '2026-01-31' AS day, TIMESTAMP '2026-01-31 09:30' AS local, {{'a': 1}} AS struct, NULL AS nothing) TO '{here}/types.parquet'"""
 )
+marks = {"login": ["ann", "bob", "cy"], "_fivetran_deleted": [False, None, True], "deleted_at": [None, None, when], "deleted": [0, float("nan"), 1.0]}
+pq.write_table(pa.table(marks), here / "marks.parquet")

@@ -66,17 +66,11 @@ public final class CsvRows implements HeadedRows {
         }
         boolean isShort = cutEnd.isAt(records.endsWithin(), cells);
         Row row = maker.toRow(line, cells);
-        if (!(row instanceof Row.Link link) || !records.endsWithin() || !endsInIdentifier(cells)) {
+        if (!(row instanceof Row.Link link) || !records.endsWithin()) {
             return row;
         }
         return isShort
                 ? LastRows.heldBack(link, CutEnd.PROBLEM)
-                : new Row.Link(line, link.tenant(), link.event(), link.brands(), link.fullName(), true);
-    }
-
-    private boolean endsInIdentifier(List<String> cells) {
-        Column last =
-                header.columns().get(Math.min(cells.size(), header.columns().size()) - 1);
-        return last.type() != null && !last.isTime() && !SpreadsheetCells.isMissing(cells.getLast());
+                : new Row.Link(line, link.tenant(), link.event(), link.brands(), link.fullName(), maker.endOf(cells));
     }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,8 @@ public final class LastRows implements Table {
     private final Table table;
     private final Normaliser normaliser = new Normaliser(null);
     private final Map<String, Doubt> byPart = new LinkedHashMap<>();
+    private final Set<String> tenantsNamed = new HashSet<>();
+    private boolean isJudged;
 
     public LastRows(Table table) {
         this.table = table;
@@ -65,8 +68,20 @@ public final class LastRows implements Table {
     @Override
     public @Nullable Row next() throws IOException {
         Row row = table.next();
-        if (!(row instanceof Row.Link link) || !link.mayBeCut()) {
+        if (!(row instanceof Row.Link link)) {
             return row;
+        }
+        tenantsNamed.add(link.tenant());
+        if (link.openEnd() == Row.OpenEnd.NONE) {
+            return row;
+        }
+        if (link.openEnd() == Row.OpenEnd.TENANT) {
+            boolean beginsAnother = isJudged
+                    && tenantsNamed.stream()
+                            .anyMatch(name -> name.startsWith(link.tenant()) && !name.equals(link.tenant()));
+            return beginsAnother
+                    ? new Row.Unusable(link.line(), problem(link.tenant(), "as another tenant's name begins"))
+                    : row;
         }
         Doubt doubt = byPart.computeIfAbsent(table.partName(), _ -> doubtAbout(link));
         return doubt == null || doubt.problem == null ? row : heldBack(link, doubt.problem);
@@ -78,6 +93,7 @@ public final class LastRows implements Table {
      * @param tenants by {@link Row#tenant}
      */
     public void judge(Function<String, Destination> tenants) throws IOException {
+        isJudged = true;
         if (byPart.isEmpty()) {
             return;
         }
@@ -86,11 +102,13 @@ public final class LastRows implements Table {
         for (Doubt doubt : byPart.values()) {
             String reason = reasonToHold(doubt, tenants.apply(doubt.row.tenant()));
             String last = doubt.row.identifiers().getLast();
-            doubt.problem = reason == null
-                    ? null
-                    : "the file ends without a line break, in %s, %s; is it cut short? If it is whole, add a line break"
-                            .formatted(last.substring(last.indexOf(':') + 1), reason);
+            doubt.problem = reason == null ? null : problem(last.substring(last.indexOf(':') + 1), reason);
         }
+    }
+
+    private static String problem(String value, String reason) {
+        return "the file ends without a line break, in %s, %s; is it cut short? If it is whole, add a line break"
+                .formatted(value, reason);
     }
 
     @Override
@@ -166,7 +184,7 @@ public final class LastRows implements Table {
 
         @Override
         public void look(Row row, Person person) {
-            boolean mayBeCut = row instanceof Row.Link link && link.mayBeCut();
+            boolean mayBeCut = row instanceof Row.Link link && link.openEnd() == Row.OpenEnd.LAST_IDENTIFIER;
             for (LinkedId id : person.ids()) {
                 for (Doubt doubt : among(byValue, row, id.text())) {
                     boolean isOwn = !Collections.disjoint(doubt.beside, person.ids());

@@ -73,7 +73,8 @@ enum ParquetCells {
     @Nullable
     String problemAs(Column column, Times times) {
         // A mark of deletion, for instance.
-        if (column.type() == null && (this == TIME || this == BOOLEAN)) {
+        if (column.type() == null
+                && (this == TIME || this == BOOLEAN || (this == FLOATING_POINT && column.marksDeletion()))) {
             return null;
         }
         return switch (this) {
@@ -116,7 +117,8 @@ enum ParquetCells {
             }
             case TIME -> time(value, type);
             case BOOLEAN -> Boolean.toString(value.getBoolean());
-            case FLOATING_POINT, NESTED, OTHER -> throw new IllegalStateException(this + " has no text");
+            case FLOATING_POINT -> Double.toString(floatingPoint(value, type));
+            case NESTED, OTHER -> throw new IllegalStateException(this + " has no text");
         };
     }
 
@@ -139,6 +141,15 @@ enum ParquetCells {
             case INT32 -> BigDecimal.valueOf(value.getInteger(), scale);
             case INT64 -> BigDecimal.valueOf(value.getLong(), scale);
             default -> new BigDecimal(new BigInteger(value.getBinary().getBytes()), scale);
+        };
+    }
+
+    /** pandas stores flags so if some are missing. */
+    private static double floatingPoint(ColumnReader value, PrimitiveType type) {
+        return switch (type.getPrimitiveTypeName()) {
+            case DOUBLE -> value.getDouble();
+            case FLOAT -> value.getFloat();
+            default -> Float.float16ToFloat(value.getBinary().get2BytesLittleEndian());
         };
     }
 

@@ -27,16 +27,22 @@ public sealed interface Row {
     /** The values that may say whose customer this is, by the name of their column or field. */
     Map<String, String> brands();
 
+    enum OpenEnd {
+        NONE,
+        LAST_IDENTIFIER,
+        TENANT
+    }
+
     /**
      * A table's row.
      *
      * @param fullName empty unless the row has both a first and a last name
-     * @param mayBeCut whether its file ends in its last identifier, without a line break
+     * @param openEnd the value in which its file ends, if no line break follows
      */
-    record Link(long line, String tenant, Event event, Map<String, String> brands, String fullName, boolean mayBeCut)
+    record Link(long line, String tenant, Event event, Map<String, String> brands, String fullName, OpenEnd openEnd)
             implements Row {
         Link(long line, String tenant, Event event) {
-            this(line, tenant, event, Map.of(), "", false);
+            this(line, tenant, event, Map.of(), "", OpenEnd.NONE);
         }
 
         @Override

@@ -58,6 +58,20 @@ final class RowMaker {
                 || column == typeColumn;
     }
 
+    /** What a cut inside the last of these cells would have changed. */
+    Row.OpenEnd endOf(List<String> cells) {
+        int last = cells.size() - 1;
+        if (last >= columns.size() || SpreadsheetCells.isMissing(cells.get(last))) {
+            return Row.OpenEnd.NONE;
+        }
+        if (tenantColumns.contains(last)) {
+            return Row.OpenEnd.TENANT;
+        }
+        return columns.get(last).type() == null || columns.get(last).isTime()
+                ? Row.OpenEnd.NONE
+                : Row.OpenEnd.LAST_IDENTIFIER;
+    }
+
     /** Null for a row that is to be skipped. Cells may be missing only under the last columns, if those have no name. */
     @Nullable
     Row toRow(long line, List<String> cells) throws BadFileException {
@@ -169,7 +183,7 @@ final class RowMaker {
             return new Row.Unusable(line, "the row has no identifier");
         }
         var link = new Event("link", null, ts, identifiers, isConfirmed ? Boolean.TRUE : null);
-        return new Row.Link(line, route.named(), link, brands, fullNameIn(cells), false);
+        return new Row.Link(line, route.named(), link, brands, fullNameIn(cells), Row.OpenEnd.NONE);
     }
 
     private static void add(Column column, String cell, Repairs repairs, List<String> identifiers) {

@@ -45,8 +45,19 @@ class DeletedRowsTest {
         check(file, Set.of(column));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "_fivetran_deleted, deleted_at, deleted",
+        "deleted_at, deleted, _fivetran_deleted",
+        "deleted, _fivetran_deleted, deleted_at"
+    })
+    void inParquetAMarkMayBeOfAnyType(String column, String other, String third) {
+        assertThatThrownBy(() -> check(FILES.resolve("marks.parquet"), Set.of(other, third)))
+                .hasMessageContainingAll("line 3", "--ignore '" + column + "'");
+    }
+
     @Test
-    void soDoesAMarkedFolder() throws IOException {
+    void aMarkedFolderStopsTheImport() throws IOException {
         Files.writeString(
                 Files.createDirectory(directory.resolve("deleted=false")).resolve("0.csv"), "login\nann\n");
         check(directory, Set.of());

@@ -35,6 +35,8 @@ class LastRowsTest {
                 "login,email/bob,bob@x.co/cy,bob@x.co                | true",
                 "login,email/bob,bob@x.co/bob,bob@x.co               | false",
                 "login,email/ada,ada@x.co/ada,ada@x.co               | false",
+                "login,brand/7,shop2/8,shop                          | true",
+                "login,brand/7,shop/8,shop2                          | false",
                 "id,value/1,login:ada/1,email:ada@x.co               | true",
                 "id,value/1,login:eve/1,email:ada@x.co               | false",
                 "id,value/1,email:bob@x.co/2,login:cy/2,email:bob@x.co | true",
@@ -66,8 +68,15 @@ class LastRowsTest {
         Files.writeString(directory.resolve("0.csv"), table.replace('/', '\n'));
         var layout = table.contains("value") ? new IdentifierTable("id", null, "value", ColumnChoice.KNOWN) : null;
         var options = new TableOptions(null, ColumnChoice.KNOWN, TableOptions.DEFAULT.times(), false, layout);
-        try (var parts = new PartRows(
-                new Formats(UTF_8, options, EventFormat.NATIVE, null, null, _ -> Targets.SHOP, Set.of(), _ -> {}))) {
+        try (var parts = new PartRows(new Formats(
+                UTF_8,
+                options,
+                EventFormat.NATIVE,
+                null,
+                table.contains("brand") ? "brand" : null,
+                _ -> Targets.SHOP,
+                Set.of(),
+                _ -> {}))) {
             parts.include(directory.toString());
             var rows = new LastRows(parts);
             FileCheck.run(List.of(), rows);
