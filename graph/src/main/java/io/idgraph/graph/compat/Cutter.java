@@ -134,7 +134,7 @@ final class Cutter {
         if (!home.policy().autoRepair() || piece.heldEnds() == 0) {
             return;
         }
-        Identifier owner = piece.members().get(home.edition().ownerOf(piece));
+        Identifier owner = piece.members().get(home.limits().ownerOf(piece));
         if (!home.blocklist().isBlocked(owner)) {
             piece.setSplitAt(home.counters().position);
             home.repairs().former().add(new FormerRepairs.Piece(owner, home.counters().position));

@@ -114,7 +114,7 @@ final class Linker {
     private void merge(ProfileDraft a, ProfileDraft b) {
         boolean aKeepsId = a.isUnborn() != b.isUnborn()
                 ? b.isUnborn()
-                : home.edition().ownerRank(a.profile) < home.edition().ownerRank(b.profile);
+                : home.limits().ownerRank(a.profile) < home.limits().ownerRank(b.profile);
         ProfileDraft loser = aKeepsId ? b : a;
         if (!loser.isUnborn()) {
             profiles.recordOwner(loser.lineage, loser.profile);

@@ -1,5 +1,6 @@
 package io.idgraph.graph.draft;
 
+import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
@@ -46,10 +47,10 @@ public final class HolderNotes {
         if (!areKept()) {
             return;
         }
-        Edition edition = home.edition();
-        ProfileDraft lesser = edition.ownerRank(a.profile) < edition.ownerRank(b.profile) ? b : a;
+        Limits limits = home.limits();
+        ProfileDraft lesser = limits.ownerRank(a.profile) < limits.ownerRank(b.profile) ? b : a;
         // If its owner has come in this very event, its members have noted the one before.
-        if (lesser.profile.size() > 1 && edition.ownerRank(lesser.profile) == lesser.lineage.ownerRank) {
+        if (lesser.profile.size() > 1 && limits.ownerRank(lesser.profile) == lesser.lineage.ownerRank) {
             profiles.willChange(lesser);
             afterParting(lesser.profile, lesser.lineage.ownerRank);
         }
@@ -69,7 +70,7 @@ public final class HolderNotes {
             return;
         }
         Profile profile = end.profile();
-        int owner = home.edition().ownerOf(profile);
+        int owner = home.limits().ownerOf(profile);
         Standing standing = home.limits()
                 .ranking()
                 .standingOf(profile.members().array(), profile.members().offset(owner));

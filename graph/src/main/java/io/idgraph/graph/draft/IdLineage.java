@@ -1,5 +1,6 @@
 package io.idgraph.graph.draft;
 
+import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
@@ -30,21 +31,25 @@ public final class IdLineage {
     long id;
     /** The age of the owner that the ID table has for this ID. */
     long recordedOwnerAge;
+    /** Whether that table may still have the owner under an earlier policy. A change of policy writes to no profile. */
+    boolean mayBeRecordedOtherwise;
     /** The size under which the ID may be among the largest profiles. */
     int recordedSize;
     /** The rank of the owner that was showing the ID before the event. */
     public long ownerRank;
 
-    public void startFrom(Profile profile, Edition edition) {
+    public void startFrom(Profile profile, Limits limits) {
+ Edition edition = limits.edition();
         startNew();
         id = profile.id();
         formerIds.add(id);
         // A hashed phone may have been the owner until the upgrade, which wrote nothing.
         boolean inDoubt =
                 (edition == Edition.SECOND || edition == Edition.THIRD) && profile.countHashes(Kind.PHONE) > 0;
-        recordedOwnerAge = inDoubt ? NO_OWNER : profile.age(edition.ownerOf(profile));
+        recordedOwnerAge = inDoubt ? NO_OWNER : profile.age(limits.ownerOf(profile));
         recordedSize = profile.size();
-        ownerRank = edition.ownerRank(profile);
+        ownerRank = limits.ownerRank(profile);
+ mayBeRecordedOtherwise = edition.isAtLeast(Edition.SEVENTH) && profile.seniors().hasRivalOwners();
     }
 
     void startNew() {
@@ -63,6 +68,7 @@ public final class IdLineage {
     private void dropId() {
         id = ProfileIds.NONE;
         recordedOwnerAge = NO_OWNER;
+        mayBeRecordedOtherwise = false;
         recordedSize = 0;
         ownerRank = Long.MAX_VALUE;
         gained.resize(0);

@@ -1,5 +1,6 @@
 package io.idgraph.graph.draft;
 
+import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.state.Home;
@@ -19,17 +20,17 @@ public final class ProfileDraft {
     long handle;
     boolean changed;
 
-    private Edition edition;
+    private Limits limits;
 
     public ProfileDraft(Home home) {
-        edition = home.edition();
+        limits = home.limits();
         spare = new Profile(home.keys());
         profile = spare;
     }
 
     /** Must come before it is opened, unless it was last used for this tenant. */
     public ProfileDraft in(Home home) {
-        edition = home.edition();
+        limits = home.limits();
         spare.members().useKeys(home.keys());
         return this;
     }
@@ -42,7 +43,7 @@ public final class ProfileDraft {
         handle = storedHandle;
         profile = stored;
         changed = false;
-        lineage.startFrom(stored, edition);
+        lineage.startFrom(stored, limits);
     }
 
     public void openEmpty() {

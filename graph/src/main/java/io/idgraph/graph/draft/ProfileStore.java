@@ -144,8 +144,18 @@ public final class ProfileStore {
         }
     }
 
+    /** Has the ID follow the owner under the present policy. It must come before a cut or a merge can part the two. */
+    public void settleOwner(ProfileDraft draft) {
+        IdLineage lineage = draft.lineage;
+        if (lineage.mayBeRecordedOtherwise) {
+            int owner = draft.profile.memberAged(lineage.recordedOwnerAge);
+            slice.putId(lineage.id, draft.profile.members().hash(owner), lineage.recordedOwnerAge);
+        }
+    }
+
     /** Ends an ID's life in a merge. From now on it follows its recorded owner. */
     public void redirectId(ProfileDraft draft) {
+        settleOwner(draft);
         if (home.edition().isAtLeast(Edition.FOURTH)) {
             willChange(draft);
             draft.profile.formerIds().add(draft.profile.memberAged(draft.lineage.recordedOwnerAge), draft.lineage.id);
@@ -204,13 +214,13 @@ public final class ProfileStore {
                         lineage.id,
                         profile.size(),
                         members.array(),
-                        members.offset(home.edition().ownerOf(profile)));
+                        members.offset(home.limits().ownerOf(profile)));
             }
         }
     }
 
     public void recordOwner(IdLineage lineage, Profile profile) {
-        int owner = home.edition().ownerOf(profile);
+        int owner = home.limits().ownerOf(profile);
         long age = profile.age(owner);
         if (age != lineage.recordedOwnerAge) {
             slice.putId(lineage.id, profile.members().hash(owner), age);

@@ -139,7 +139,7 @@ public final class Splitter {
     private void shrink(ProfileDraft draft, IntList loose, Changes.Removed gone) {
         Profile profile = draft.profile;
         profile.replaceLostOwner();
-        long heir = profile.size() == 0 ? NO_HEIR : home.edition().ownerRank(profile);
+        long heir = profile.size() == 0 ? NO_HEIR : home.limits().ownerRank(profile);
         boolean keepsId = heir != NO_HEIR && Seniors.areOfOneClass(heir, draft.lineage.ownerRank);
         holderRank = keepsId ? heir : draft.lineage.ownerRank;
         changes.beginRemoval(home.position(), draft.lineage.id, keepsId, gone);
@@ -173,7 +173,7 @@ public final class Splitter {
         draft.openStored(draft.handle, stayer);
         profiles.willChange(draft);
         leaving.openEmpty();
-        leaving.lineage.startFrom(leaver, home.edition());
+        leaving.lineage.startFrom(leaver, home.limits());
         stayer.takeBackTwin();
         moveOut(new Pieces(stayer, IntList.of()), members);
         findOwnersOfGiant(leaving);
@@ -204,7 +204,7 @@ public final class Splitter {
                                 .count()
                         >= pieces.leavingCount();
         changes.beginSplit(home.counters().position, draft.lineage.id);
-        holderRank = home.edition().ownerRank(draft.profile);
+        holderRank = home.limits().ownerRank(draft.profile);
         savePieces(draft, pieces, holderRank);
     }
 
@@ -239,7 +239,7 @@ public final class Splitter {
             savePiece(
                     draft,
                     draft,
-                    home.edition().ownerRank(draft.profile) == ownerRank,
+                    home.limits().ownerRank(draft.profile) == ownerRank,
                     ids.applyAsLong(pieces.leavingCount()));
             changes.endSplit();
             endsTogether |= countEnds(draft) > 1;
@@ -317,7 +317,7 @@ public final class Splitter {
 
     private void saveLeaving(ProfileDraft draft, long ownerRank, long reservedId) {
         endsTogether |= releaseMovedEnds(draft) > 1;
-        boolean keepsId = home.edition().ownerRank(leaving.profile) == ownerRank;
+        boolean keepsId = home.limits().ownerRank(leaving.profile) == ownerRank;
         if (keepsId) {
             IdLineage owners = draft.lineage;
             draft.lineage = leaving.lineage;

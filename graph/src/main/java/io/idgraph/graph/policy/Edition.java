@@ -24,7 +24,7 @@ public enum Edition {
         }
 
         @Override
-        public int ownerOf(Profile profile) {
+        int ownerOf(Profile profile) {
             int owner = profile.owner();
             for (int member = 0;
                     profile.countHashes(Kind.PHONE) > 0
@@ -73,13 +73,8 @@ public enum Edition {
         return profile.count(kind);
     }
 
-    public int ownerOf(Profile profile) {
+    int ownerOf(Profile profile) {
         return isAtLeast(FOURTH) ? profile.seniors().owner() : profile.owner();
-    }
-
-    /** Of two profiles, the one with the lower rank has the better claim to its ID. */
-    public final long ownerRank(Profile profile) {
-        return rank(profile, ownerOf(profile));
     }
 
     long rank(Profile profile, int member) {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.policy;
 
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
@@ -29,6 +30,7 @@ public final class Limits {
     private final TypeLimit[] typeLimits;
     private final WeakTypes weakTypes;
     private final long laterDaysUntil;
+    private final Ranking ranking;
     private final WeakJoins weakJoins;
     private final List<String> aliasTypes;
     private final boolean hasAliasTypes;
@@ -46,6 +48,7 @@ public final class Limits {
                 .toArray(TypeLimit[]::new);
         weakTypes = new WeakTypes(edition, policy.weakTypes(), policy.hashedEmails());
         laterDaysUntil = edition.isAtLeast(Edition.SEVENTH) ? policy.fifthEditionUntil() : 0;
+        ranking = edition.isAtLeast(Edition.SEVENTH) ? Ranking.of(policy) : Ranking.DEFAULT;
         weakJoins = policy.weakJoins();
         aliasTypes = policy.aliasTypes();
         hasAliasTypes = !aliasTypes.isEmpty();
@@ -62,9 +65,20 @@ public final class Limits {
                 && aliasTypes.contains(PackedIdentifier.type(array, offset));
     }
 
-    /** The one by which the rules choose anchors and owners. */
+    /** The one by which the rules choose anchors and owners. Before the seventh edition the policy had no say. */
     public Ranking ranking() {
-        return Ranking.DEFAULT;
+        return ranking;
+    }
+
+    /** The member whom the profile's ID follows. */
+    public int ownerOf(Profile profile) {
+        return ranking.isUsualFor(true) ? edition.ownerOf(profile) : profile.seniors().owner(ranking);
+    }
+
+    /** Of two profiles, the one with the lower rank has the better claim to its ID. */
+    public long ownerRank(Profile profile) {
+        int owner = ownerOf(profile);
+        return ranking.isUsualFor(true) ? edition.rank(profile, owner) : profile.seniors().rank(owner, ranking);
     }
 
     /** Whether the tenant has left, for the seventh edition or a later one, rules under which a later day confirmed pairs. */

@@ -1,5 +1,6 @@
 package io.idgraph.graph.policy;
 
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -12,16 +13,20 @@ import java.util.List;
  * Which of several identifiers stands best for a person, under a tenant's policy. A weaker one may be somebody else's, as
  * a shared tablet is.
  */
-public final class Ranking implements Comparator<Identifier> {
+public final class Ranking implements Comparator<Identifier>, Seniors.Standings {
     /** That of the default policy, which goes by the types alone. */
     public static final Ranking DEFAULT = of(Policy.DEFAULT);
 
     private final WeakTypes weakTypes;
     private final List<String> aliasTypes;
+    private final boolean lowersEmails;
+    private final boolean lowersAny;
 
     public Ranking(List<String> weakTypes, List<String> aliasTypes, boolean hashedEmails) {
         this.weakTypes = new WeakTypes(Edition.CURRENT, weakTypes, hashedEmails);
         this.aliasTypes = List.copyOf(aliasTypes);
+        lowersEmails = weakTypes.contains(Kind.EMAIL.type()) || weakTypes.contains(Kind.EMAIL_HASH);
+        lowersAny = lowersEmails || !this.weakTypes.ownTypes().isEmpty();
     }
 
     public static Ranking of(Policy policy) {
@@ -29,15 +34,22 @@ public final class Ranking implements Comparator<Identifier> {
     }
 
     public Standing standingOf(byte[] packed, int offset) {
-        Kind kind = PackedIdentifier.kind(packed, offset);
-        if (kind == Kind.OTHER && !aliasTypes.isEmpty() && aliasTypes.contains(PackedIdentifier.type(packed, offset))) {
-            return Standing.ALIAS;
-        }
-        return switch (weakTypes.levelOf(packed, offset)) {
-            case STRONG -> kind == Kind.LOGIN ? Standing.LOGIN : Standing.STRONG;
-            case WEAK -> Standing.WEAK;
-            case BROWSER -> Standing.BROWSER;
-        };
+        boolean isAlias = !aliasTypes.isEmpty()
+                && PackedIdentifier.kind(packed, offset) == Kind.OTHER
+                && aliasTypes.contains(PackedIdentifier.type(packed, offset));
+        return isAlias ? Standing.ALIAS : standingIfNoAlias(packed, offset);
+    }
+
+    /** A policy only lowers emails and own types. A browser stands for nobody, though it may be unshared. */
+    @Override
+    public Standing standingIfNoAlias(byte[] packed, int offset) {
+        Standing usual = Role.of(packed, offset).standing();
+        return usual == Standing.STRONG && lowersAny && weakTypes.include(packed, offset) ? Standing.WEAK : usual;
+    }
+
+    /** Whether no profile with these has another owner than under the default policy. */
+    public boolean isUsualFor(boolean ownTypes) {
+        return !(ownTypes ? lowersAny : lowersEmails);
     }
 
     /** Negative if the first is the stronger. Of one standing, a phone comes before a type of the tenant's own, as an email does. */

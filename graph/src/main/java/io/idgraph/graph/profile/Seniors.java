@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import org.jspecify.annotations.Nullable;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.VendorTypes;
@@ -9,18 +10,18 @@ import java.util.Arrays;
 public final class Seniors {
     /** What a member is to its profile. Vendors' types are browsers, and the policy has no say. */
     public enum Role {
-        LOGIN(0),
-        EMAIL(1),
-        OWN_TYPE(1),
-        PHONE(2),
-        BROWSER(3),
+        LOGIN(Standing.LOGIN),
+        EMAIL(Standing.STRONG),
+        OWN_TYPE(Standing.STRONG),
+        PHONE(Standing.WEAK),
+        BROWSER(Standing.BROWSER),
         /** Only its profile knows that a member is one. */
-        ALIAS(4);
+        ALIAS(Standing.ALIAS);
 
-        private final long firstRank;
+        private final Standing standing;
 
-        Role(long claimToOwn) {
-            firstRank = claimToOwn << CLASS_SHIFT;
+        Role(Standing standing) {
+            this.standing = standing;
         }
 
         public static Role of(byte[] packed, int offset) {
@@ -33,14 +34,19 @@ public final class Seniors {
             };
         }
 
-        long rankOf(long age) {
-            return firstRank + age;
+        /** Under the default policy. */
+        public Standing standing() {
+            return standing;
         }
 
-        /** Whether it has the better claim to own a profile, whatever their ages. */
-        public boolean ownsBefore(Role other) {
-            return firstRank < other.firstRank;
+        long rankOf(long age) {
+            return Seniors.rankOf(standing, age);
         }
+    }
+
+    /** A policy's word on members. It may lower an email or an own type to {@link Standing#WEAK}, and no more. */
+    public interface Standings {
+        Standing standingIfNoAlias(byte[] packed, int offset);
     }
 
     private static final int CLASS_SHIFT = 60;
@@ -51,6 +57,11 @@ public final class Seniors {
     private final int[] oldest = new int[ROLES];
     private boolean anyKnown;
 
+    /** Null unless the owner under it has been looked for. */
+    private @Nullable Standings rankedBy;
+
+    private int rankedOwner;
+
     Seniors(Profile profile) {
         this.profile = profile;
         Arrays.fill(oldest, UNKNOWN);
@@ -58,7 +69,7 @@ public final class Seniors {
 
     /** Or an alias's, which says even less about a person. */
     public static boolean isABrowsers(long rank) {
-        return rank >= Role.BROWSER.firstRank;
+        return rank >= Role.BROWSER.rankOf(0);
     }
 
     public static long ageIn(long rank) {
@@ -71,6 +82,35 @@ public final class Seniors {
     }
 
     /** The member whom the profile's ID follows. */
+    public int owner(Standings standings) {
+        int usual = owner();
+        if (rank(usual, standings) == rank(usual)) {
+            return usual;
+        }
+        if (!standings.equals(rankedBy) || !profile.has(rankedOwner)) {
+            rankedBy = standings;
+            rankedOwner = usual;
+            for (int member = profile.nextMember(0); member < profile.members().slots(); member = profile.nextMember(member + 1)) {
+                considerAsOwner(member, standings);
+            }
+        }
+        return rankedOwner;
+    }
+
+    /** Whether two policies can give the profile different owners. */
+    public boolean hasRivalOwners() {
+        int strong = count(Role.EMAIL) + count(Role.OWN_TYPE);
+        return count(Role.LOGIN) == 0 && strong > 0 && strong + count(Role.PHONE) > 1;
+    }
+
+    public long rank(int member, Standings standings) {
+        IdentifierList members = profile.members();
+        return profile.isAlias(member)
+                ? rank(member)
+                : rankOf(standings.standingIfNoAlias(members.array(), members.offset(member)), profile.age(member));
+    }
+
+    /** The owner under the default policy. */
     public int owner() {
         if (count(Role.LOGIN) > 0) {
             return oldest(Role.LOGIN);
@@ -114,6 +154,11 @@ public final class Seniors {
     }
 
     void consider(int newcomer) {
+        if (rankedBy != null && profile.has(rankedOwner) && rankedOwner != newcomer) {
+            considerAsOwner(newcomer, rankedBy);
+        } else {
+            rankedBy = null;
+        }
         if (anyKnown) {
             int role = roleOf(newcomer).ordinal();
             if (oldest[role] != UNKNOWN && profile.age(newcomer) < profile.age(oldest[role])) {
@@ -139,6 +184,7 @@ public final class Seniors {
 
     /** Must come while the two are still twins. */
     void join(Seniors twin) {
+ rankedBy = null;
         for (Role role : Role.values()) {
             boolean bothKnow = knows(role) && twin.knows(role);
             oldest[role.ordinal()] = bothKnow ? oldest(role) : UNKNOWN;
@@ -151,6 +197,15 @@ public final class Seniors {
     void forget() {
         Arrays.fill(oldest, UNKNOWN);
         anyKnown = false;
+        rankedBy = null;
+    }
+
+    private static long rankOf(Standing standing, long age) {
+        return ((long) standing.ordinal() << CLASS_SHIFT) + age;
+    }
+
+    private void considerAsOwner(int member, Standings standings) {
+        rankedOwner = rank(member, standings) < rank(rankedOwner, standings) ? member : rankedOwner;
     }
 
     private void keepOlder(int role, int member) {

@@ -49,6 +49,9 @@ final class CurrentRules implements Rulebook {
     public void apply(EventCursor event) {
         for (int i = 0; event.op().changesProfiles() && i < workspace.draftCount(); i++) {
             upgrade(workspace.draft(i));
+            if (event.op().cuts()) {
+                decision.profiles().settleOwner(workspace.draft(i));
+            }
         }
         decision.holders().begin(event);
         for (int i = mayTakeAPhoneAway(event) ? workspace.draftCount() - 1 : -1; i >= 0; i--) {

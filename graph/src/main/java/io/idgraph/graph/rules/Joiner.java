@@ -95,7 +95,7 @@ final class Joiner {
             long heir = draft.lineage.ownerRank;
             if (draft.lineage.gainedCount > 0
                     && !Seniors.isABrowsers(heir)
-                    && home.edition().ownerRank(draft.profile) != heir) {
+                    && home.limits().ownerRank(draft.profile) != heir) {
                 merger.renewId(draft);
             }
         }

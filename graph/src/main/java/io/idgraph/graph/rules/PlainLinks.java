@@ -260,6 +260,7 @@ final class PlainLinks {
     private boolean isWithinLimits(Home home) {
         return profile.count(Kind.LOGIN) <= 1
                 && profile.size() <= home.giantLine().size()
+                && home.limits().ranking().isUsualFor(profile.count(Kind.OTHER) > 0)
                 && home.limits().allow(profile);
     }
 

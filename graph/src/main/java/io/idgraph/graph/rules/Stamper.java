@@ -37,7 +37,7 @@ final class Stamper {
         this.slice = slice;
         this.outcomes = outcomes;
         this.work = work;
-        ranking = Ranking.of(home.policy());
+        ranking = home.limits().ranking();
         ids = new ProfileIds(home.keys());
         spare = new Profile(home.keys());
     }
@@ -119,7 +119,7 @@ final class Stamper {
             return false;
         }
         Standing least = own == Standing.BROWSER ? Standing.WEAK : own;
-        int owner = home.edition().ownerOf(profile);
+        int owner = home.limits().ownerOf(profile);
         if (owner != member && !least.isAbove(standingOf(profile, owner))) {
             return true;
         }

@@ -15,7 +15,7 @@ class RankingTest {
         "phone device cookie, login email card phone cookie legacy",
         "phone device cookie, login email_sha256 card phone_sha256 idfa legacy",
         "phone device cookie address, email card phone address device",
-        "email phone cookie, login device card email cookie"
+        "login email, login card email device"
     })
     void whatPeopleShareComesAfterWhatTheyDoNot(String weakTypes, String strongestFirst) {
         var ranking = new Ranking(List.of(weakTypes.split(" ")), List.of("legacy"), true);

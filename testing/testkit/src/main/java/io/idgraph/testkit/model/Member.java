@@ -69,6 +69,8 @@ final class Member {
 
     boolean distrustsMatch;
 
+    private int ownerClass;
+
     private final Map<String, Integer> everPaired = HashMap.newHashMap(1);
 
     Member(String key, String name, boolean isAlias, long birth, long profileId, long version) {
@@ -143,15 +145,20 @@ final class Member {
     }
 
     int ownerClass() {
-        return isAlias ? BROWSERS + 1 : ownerClassOf(kind);
+        return ownerClass;
     }
 
-    static int ownerClassOf(String kind) {
-        return switch (kind) {
+    void follow(Policy policy) {
+        ownerClass = isAlias ? BROWSERS + 1 : ownerClassOf(key, policy);
+    }
+
+    static int ownerClassOf(String identifier, Policy policy) {
+        String type = Identifiers.typeOf(identifier);
+        return switch (Identifiers.kindOfType(type)) {
             case "login" -> 0;
             case "phone" -> 2;
             case "device", "cookie" -> BROWSERS;
-            default -> 1;
+            default -> Strength.of(type, policy) == Strength.STRONG ? 1 : 2;
         };
     }
 }

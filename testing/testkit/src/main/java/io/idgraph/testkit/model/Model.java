@@ -210,6 +210,7 @@ public final class Model {
         policy = newPolicy;
         spellings.follow(policy);
         claims.follow(policy);
+ profiles.follow(policy);
         return Outcome.of(Status.APPLIED);
     }
 
@@ -300,9 +301,9 @@ public final class Model {
         return new Outcome(isStale ? Status.STALE : outcome.status(), outcome.held(), false, ignored);
     }
 
-    private static Optional<String> anchorAmong(Stream<String> strongestFirst) {
+    private Optional<String> anchorAmong(Stream<String> strongestFirst) {
         return strongestFirst.min(
-                Comparator.comparingInt(each -> Member.ownerClassOf(Identifiers.kindOfType(Identifiers.typeOf(each)))));
+                Comparator.comparingInt(each -> Member.ownerClassOf(each, policy)));
     }
 
     /** The key of the strongest, unless the link has come before and found another the strongest, under another policy. */

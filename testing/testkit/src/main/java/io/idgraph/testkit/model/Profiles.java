@@ -20,9 +20,21 @@ final class Profiles {
     private final Map<Long, Member> ownersOfRetiredIds = new HashMap<>();
     private long nextId = 1;
     private long births;
+    private Policy policy = Policy.DEFAULT;
 
     private long position;
     private NetEffect effect = new NetEffect();
+
+    /** Another member may own a profile from now on, under the same ID. */
+    void follow(Policy next) {
+        boolean ranksAnew = !next.weakTypes().equals(policy.weakTypes());
+        policy = next;
+        for (Profile profile : ranksAnew ? live.values() : List.<Profile>of()) {
+            profile.all.forEach(member -> member.follow(policy));
+            profile.owner = Collections.min(profile.all, Member.OWNER_FIRST);
+            profile.heir = profile.owner;
+        }
+    }
 
     void beginEvent(long eventPosition) {
         position = eventPosition;
@@ -74,6 +86,7 @@ final class Profiles {
         Member member = membersByKey.get(key);
         if (member == null) {
             member = new Member(key, name, isAlias, births++, nextId++, position);
+            member.follow(policy);
             member.profile.add(member);
             membersByKey.put(key, member);
             live.put(member.profile.id, member.profile);
