@@ -1,9 +1,9 @@
 package io.idgraph.graph.draft;
 
-import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.FormerHolders;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.Seniors;

@@ -1,9 +1,9 @@
 package io.idgraph.graph.draft;
 
-import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.wire.ByteWriter;
@@ -39,7 +39,7 @@ public final class IdLineage {
     public long ownerRank;
 
     public void startFrom(Profile profile, Limits limits) {
- Edition edition = limits.edition();
+        Edition edition = limits.edition();
         startNew();
         id = profile.id();
         formerIds.add(id);
@@ -49,7 +49,8 @@ public final class IdLineage {
         recordedOwnerAge = inDoubt ? NO_OWNER : profile.age(limits.ownerOf(profile));
         recordedSize = profile.size();
         ownerRank = limits.ownerRank(profile);
- mayBeRecordedOtherwise = edition.isAtLeast(Edition.SEVENTH) && profile.seniors().hasRivalOwners();
+        mayBeRecordedOtherwise =
+                edition.isAtLeast(Edition.SEVENTH) && profile.seniors().hasRivalOwners();
     }
 
     void startNew() {

@@ -1,7 +1,6 @@
 package io.idgraph.graph.draft;
 
 import io.idgraph.graph.policy.Limits;
-import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.state.Home;
 

@@ -1,11 +1,11 @@
 package io.idgraph.graph.policy;
 
-import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.PackedEditor;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.Tally;
 import io.idgraph.graph.result.HoldReason;
 import java.util.Arrays;
@@ -72,13 +72,17 @@ public final class Limits {
 
     /** The member whom the profile's ID follows. */
     public int ownerOf(Profile profile) {
-        return ranking.isUsualFor(true) ? edition.ownerOf(profile) : profile.seniors().owner(ranking);
+        return ranking.isUsualFor(true)
+                ? edition.ownerOf(profile)
+                : profile.seniors().owner(ranking);
     }
 
     /** Of two profiles, the one with the lower rank has the better claim to its ID. */
     public long ownerRank(Profile profile) {
         int owner = ownerOf(profile);
-        return ranking.isUsualFor(true) ? edition.rank(profile, owner) : profile.seniors().rank(owner, ranking);
+        return ranking.isUsualFor(true)
+                ? edition.rank(profile, owner)
+                : profile.seniors().rank(owner, ranking);
     }
 
     /** Whether the tenant has left, for the seventh edition or a later one, rules under which a later day confirmed pairs. */

@@ -1,9 +1,9 @@
 package io.idgraph.graph.policy;
 
-import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.profile.Seniors.Role;
 import io.idgraph.graph.profile.Standing;
 import java.util.Comparator;

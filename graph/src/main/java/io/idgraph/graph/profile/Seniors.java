@@ -1,10 +1,10 @@
 package io.idgraph.graph.profile;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.VendorTypes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A profile's oldest member of each role. They are looked for when first asked for, and kept up from then on. */
 public final class Seniors {
@@ -90,7 +90,9 @@ public final class Seniors {
         if (!standings.equals(rankedBy) || !profile.has(rankedOwner)) {
             rankedBy = standings;
             rankedOwner = usual;
-            for (int member = profile.nextMember(0); member < profile.members().slots(); member = profile.nextMember(member + 1)) {
+            for (int member = profile.nextMember(0);
+                    member < profile.members().slots();
+                    member = profile.nextMember(member + 1)) {
                 considerAsOwner(member, standings);
             }
         }
@@ -184,7 +186,7 @@ public final class Seniors {
 
     /** Must come while the two are still twins. */
     void join(Seniors twin) {
- rankedBy = null;
+        rankedBy = null;
         for (Role role : Role.values()) {
             boolean bothKnow = knows(role) && twin.knows(role);
             oldest[role.ordinal()] = bothKnow ? oldest(role) : UNKNOWN;

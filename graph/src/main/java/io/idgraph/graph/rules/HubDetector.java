@@ -10,6 +10,7 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Strength;
 import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Partners;
@@ -25,6 +26,9 @@ import java.util.List;
 final class HubDetector {
     /** This many logins, emails or phones make a hub. */
     private static final int PEOPLE_PER_HUB = 20;
+
+    /** As many emails, or phones, as the default policy allows. */
+    private static final int CONTACTS_PER_PERSON_MAX = 5;
 
     private final Home home;
     private final ProfileStore profiles;
@@ -63,14 +67,25 @@ final class HubDetector {
         }
     }
 
+    /**
+     * Call before a pair expires. Its phone counts anew if it returns, and would in time make a hub of its only owner. The
+     * rules still need to know who has met more than one.
+     */
+    void noteExpiry(End staying, End leaving) {
+        if (leaving.kind == Kind.PHONE && isSeventh() && History.everPaired(staying.history(), Kind.PHONE) > 2) {
+            profiles.willChange(staying.draft());
+            staying.profile().setHistory(staying.member, History.withoutPartner(staying.history(), Kind.PHONE));
+        }
+    }
+
     private boolean isLoginAndPhone(End a, End b) {
         return a.kind == Kind.LOGIN && b.kind == Kind.PHONE && home.edition().isAtLeast(Edition.SIXTH);
     }
 
     /** Call after a pair has been linked or held for the first time ever. */
     void noteFirstTry(End a, End b, boolean wasApart, boolean heldAsShared) {
-        partnerRate.noteNewPartner(a);
-        partnerRate.noteNewPartner(b);
+        partnerRate.noteNewPartner(a, b);
+        partnerRate.noteNewPartner(b, a);
         if (wasApart && !a.isAlias() && !b.isAlias()) {
             noteType(a, heldAsShared);
             noteType(b, heldAsShared);
@@ -171,6 +186,10 @@ final class HubDetector {
         return home.edition().isAtLeast(Edition.FIFTH);
     }
 
+    private boolean isSeventh() {
+        return home.edition().isAtLeast(Edition.SEVENTH);
+    }
+
     private void note(End end) {
         if (History.is(end.history(), History.CROWDED | History.CONTESTED)
                 && home.policy().autoRepair()
@@ -205,14 +224,34 @@ final class HubDetector {
         return History.everPaired(end.history(), crowd) >= PEOPLE_PER_HUB && !isSpared(end, crowd);
     }
 
-    /** A person confirms her own and no other. A till's customers confirm none, or many. */
+    /** A person confirms her own few and no other. A till's customers confirm none, or many. */
     private boolean isSpared(End end, Kind crowd) {
-        if (crowd == Kind.LOGIN && home.limits().isWeak(end.array, end.offset)) {
-            return false;
+        if (crowd == Kind.LOGIN) {
+            return !home.limits().isWeak(end.array, end.offset) && confirmedPartners(end, crowd) == Confirmed.ONLY_HERS;
+        }
+        if (!isSeventh()) {
+            Confirmed ofCrowd = confirmedPartners(end, crowd);
+            boolean mayItselfBeHers = isFifth() && end.kind == crowd && ofCrowd == Confirmed.NONE;
+            return (mayItselfBeHers ? confirmedPartners(end, Kind.LOGIN) : ofCrowd) == Confirmed.ONLY_HERS;
         }
         Confirmed ofCrowd = confirmedPartners(end, crowd);
-        boolean mayItselfBeHers = isFifth() && end.kind == crowd && ofCrowd == Confirmed.NONE;
-        return (mayItselfBeHers ? confirmedPartners(end, Kind.LOGIN) : ofCrowd) == Confirmed.ONLY_HERS;
+        if (ofCrowd == Confirmed.OTHERS || !end.kind.isPerson()) {
+            return ofCrowd != Confirmed.OTHERS && isAnInviters(end, crowd);
+        }
+        return ofCrowd == Confirmed.ONLY_HERS
+                || confirmedPartners(end, end.kind == Kind.LOGIN ? Kind.EMAIL : Kind.LOGIN) == Confirmed.ONLY_HERS;
+    }
+
+    /** Her invitations name her login too. A kiosk's guests do not name the login of the customer who came first. */
+    private boolean isAnInviters(End end, Kind crowd) {
+        int member = end.profile().seniors().oldest(Seniors.Role.LOGIN);
+        if (member == IdentifierList.ABSENT) {
+            return false;
+        }
+        End login = new End();
+        login.pointAtMember(end.draft(), member, home.edition());
+        int others = History.everPaired(end.history(), crowd) - History.everPaired(login.history(), crowd);
+        return others < PEOPLE_PER_HUB / 2 && isSpared(login, crowd);
     }
 
     private Confirmed confirmedPartners(End end, Kind crowd) {
@@ -221,18 +260,19 @@ final class HubDetector {
         }
         Profile profile = end.profile();
         Neighbours neighbours = profile.edges().neighbours();
+        int most = isSeventh() && crowd != Kind.LOGIN ? CONTACTS_PER_PERSON_MAX : 1;
         int confirmed = 0;
         boolean doubted = false;
         int i = 0;
         for (int left = profile.count(crowd) - (end.kind == crowd ? 1 : 0);
-                left > 0 && confirmed < 2 && i < neighbours.degree(end.member);
+                left > 0 && confirmed <= most && i < neighbours.degree(end.member);
                 i++) {
             if (profile.members().countsAs(neighbours.neighbour(end.member, i)) == crowd) {
                 left--;
                 int flags = profile.edges().flags(neighbours.edge(end.member, i));
                 if ((flags & LinkFlags.CONFIRMED) != 0) {
                     confirmed++;
-                    doubted = (flags & LinkFlags.DOUBTED) != 0;
+                    doubted |= (flags & LinkFlags.DOUBTED) != 0;
                 }
             }
         }
@@ -240,7 +280,7 @@ final class HubDetector {
         if (confirmed == 0) {
             return Confirmed.NONE;
         }
-        return confirmed == 1 && !doubted ? Confirmed.ONLY_HERS : Confirmed.OTHERS;
+        return confirmed <= most && !doubted ? Confirmed.ONLY_HERS : Confirmed.OTHERS;
     }
 
     private enum Confirmed {

@@ -3,10 +3,12 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.state.Home;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -15,6 +17,9 @@ import java.util.stream.IntStream;
 final class PartnerRate {
     /** A placeholder meets more new partners a day than this, on average. One person does not. */
     private static final int PARTNERS_A_DAY_MAX = 10;
+
+    private static final int SPAN_PERCENT = 85;
+
     /** A hub's rate is judged at each new partner while that reads at most this many marks, and less often after. */
     private static final int MARKS_READ_PER_PARTNER = 1024;
 
@@ -29,7 +34,7 @@ final class PartnerRate {
         return end.profile().edges().degree(end.member) + end.partners().partners();
     }
 
-    void noteNewPartner(End end) {
+    void noteNewPartner(End end, End partner) {
         long atMost = end.profile().size() - 1 + end.partners().partners();
         if (!home.busiestHubs().admits(atMost) && !areTooMany(atMost)) {
             return;
@@ -38,7 +43,13 @@ final class PartnerRate {
         if (home.busiestHubs().admits(partners)) {
             home.busiestHubs().put(end.age(), partners, end.array, end.offset);
         }
-        if (areTooMany(partners) && home.blocklist().maySuspect(end.identifier()) && !mayBeOnePersons(end, partners)) {
+        if (!areTooMany(partners)
+                || !home.blocklist().maySuspect(end.identifier())
+                || (isSeventh() && partner.isAlias())) {
+            return;
+        }
+        partners -= isSeventh() ? end.profile().aliasesOf(end.member).size() : 0;
+        if (areTooMany(partners) && !mayBeOnePersons(end, partners)) {
             home.blocklist().suspect(end.identifier());
         }
     }
@@ -63,12 +74,21 @@ final class PartnerRate {
 
     /** One person gathers cookies for years, and a block would shatter them. */
     private boolean mayBeOnePersons(End end, long partners) {
-        if (end.kind != Kind.EMAIL && end.profile().count(Kind.LOGIN) == 0) {
+        boolean isAPersons = isSeventh()
+                ? !Seniors.isABrowsers(home.limits().ownerRank(end.profile()))
+                : end.kind == Kind.EMAIL || end.profile().count(Kind.LOGIN) > 0;
+        if (!isAPersons) {
             return false;
         }
         long excess = partners - home.policy().maxProfileSize();
         boolean isDue = (excess - 1) % (1 + end.profile().edges().degree(end.member) / MARKS_READ_PER_PARTNER) == 0;
-        return !isDue || partners * TimeUnit.DAYS.toMillis(1) / PARTNERS_A_DAY_MAX <= millisOfPartners(end);
+        long millisNeeded = partners * TimeUnit.DAYS.toMillis(1) / PARTNERS_A_DAY_MAX;
+        // The span leaves out the oldest tenth, and each day's partners may come at once.
+        return !isDue || (isSeventh() ? millisNeeded / 100 * SPAN_PERCENT : millisNeeded) <= millisOfPartners(end);
+    }
+
+    private boolean isSeventh() {
+        return home.edition().isAtLeast(Edition.SEVENTH);
     }
 
     /** The oldest tenth is left out, so that a few wrong clocks cannot make a placeholder look slow. */

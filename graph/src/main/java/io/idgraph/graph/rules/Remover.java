@@ -10,6 +10,7 @@ import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupHasher;
@@ -43,6 +44,7 @@ final class Remover {
     private final Splitter splitter;
     private final SplitRetries retries;
     private final PartnerRate partnerRate;
+    private final HubDetector watch;
     private final Steps steps;
     private final Work work;
     private final Slice slice;
@@ -62,6 +64,7 @@ final class Remover {
         splitter = new Splitter(decision);
         retries = new SplitRetries(decision, splitter);
         partnerRate = new PartnerRate(home);
+        watch = new HubDetector(decision);
     }
 
     void expire(String type, long ts) {
@@ -70,12 +73,17 @@ final class Remover {
         for (int i = 0; i < due.length; i++) {
             due[i] = isDue(workspace.end(i), type, ts);
             for (int j = 0; j < i; j++) {
-                forgetPair(workspace.end(j), workspace.end(i), due[j] || due[i]);
+                End a = workspace.end(j);
+                End b = workspace.end(i);
+                if (forgetPair(a, b, due[j] || due[i])) {
+                    watch.noteExpiry(due[i] ? a : b, due[i] ? b : a);
+                }
             }
         }
         steps.repeat(due.length, i -> {
             if (due[i] && workspace.end(i).partners().held() == 0) {
                 new UsedBeforeExpiry(home).note(workspace.end(i));
+                noteExpiryOfLinks(workspace.end(i));
                 remove(workspace.end(i));
             }
         });
@@ -140,7 +148,18 @@ final class Remover {
                                 home.policy().thirdEditionUntil());
     }
 
-    private void forgetPair(End a, End b, boolean anEndIsDue) {
+    private void noteExpiryOfLinks(End leaver) {
+        if (leaver.kind == Kind.PHONE) {
+            Neighbours neighbours = leaver.profile().edges().neighbours();
+            for (int i = 0; i < neighbours.degree(leaver.member); i++) {
+                neighbour.pointAtMember(leaver.draft(), neighbours.neighbour(leaver.member, i), home.edition());
+                watch.noteExpiry(neighbour, leaver);
+            }
+        }
+    }
+
+    /** Returns whether it dropped a held pair. */
+    private boolean forgetPair(End a, End b, boolean anEndIsDue) {
         Claim claim = claims.of(a, b);
         if (claim == null) {
             claims.dropLapsedRetraction(a, b);
@@ -148,7 +167,9 @@ final class Remover {
             claims.drop(a, b, claim);
             partnerRate.recount(a, 0);
             partnerRate.recount(b, 0);
+            return true;
         }
+        return false;
     }
 
     /** Adds the steps that remove a member which has no held pair, and each of its aliases that has none. */

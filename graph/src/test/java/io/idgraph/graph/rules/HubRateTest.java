@@ -96,9 +96,32 @@ class HubRateTest {
     }
 
     @Test
-    void eightADayIsNotFast() {
-        visit(1500, i -> START + i * DAY / 8);
+    void tenADayIsNotFast() {
+        visit(1500, i -> START + i / 10 * DAY);
 
+        assertThat(blocks()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"phone:+14155550101", "card:1", EMAIL + " device:d"})
+    void norIsOneADayWithoutALogin(String person) {
+        for (int day = 0; day < 1100; day++) {
+            tenant.apply(link(START + day * DAY, (person + " cookie:c" + day).split(" ")));
+        }
+
+        assertThat(blocks()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Flags.NONE, Flags.CONFIRMED})
+    void aPhoneThatExpiresAndReturnsIsNotTwentyPhones(int flags) {
+        String phone = "phone:+14155550101";
+        for (int day = 0; day < 30; day++) {
+            tenant.apply(LocalTenant.flagged(flags, START + day * DAY, LOGIN, EMAIL, phone));
+            tenant.apply(event(Op.EXPIRE, "phone", START + (day + 1) * DAY, LOGIN, EMAIL, phone));
+        }
+
+        assertThat(tenant.resolve(phone)).isNull();
         assertThat(blocks()).isEmpty();
     }
 

@@ -296,7 +296,8 @@ final class Claims {
         String kind = claim.second.kind;
         if (!claim.confirmed && (claim.doubted || claim.first.profile.count(kind) > 0)) {
             claim.claimant = null;
-        } else if (claim.claimant == null && (claim.reason != HoldReason.BLOCKED || !blocks.has(claim.first))) {
+        } else if (claim.claimant == null
+                && (claim.linked || claim.reason != HoldReason.BLOCKED || !blocks.has(claim.first))) {
             claim.claimant = claim.first;
             claim.turn = turns++;
         }

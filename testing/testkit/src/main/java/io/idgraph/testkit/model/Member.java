@@ -107,6 +107,17 @@ final class Member {
         return everPaired.getOrDefault(partnerKind, 0);
     }
 
+    int countedPartners(String partnerKind) {
+        return Math.min(COUNTLESS, everPairedWith(partnerKind));
+    }
+
+    /** It still knows that it has met more than one phone. */
+    void noteExpiryOf(Member partner) {
+        if (partner.is("phone")) {
+            everPaired.computeIfPresent("phone", (_, count) -> count <= 2 || count >= COUNTLESS ? count : count - 1);
+        }
+    }
+
     void countPartner(Member partner) {
         if (isAlias || partner.isAlias) {
             return;

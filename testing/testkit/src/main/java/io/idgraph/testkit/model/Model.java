@@ -210,7 +210,7 @@ public final class Model {
         policy = newPolicy;
         spellings.follow(policy);
         claims.follow(policy);
- profiles.follow(policy);
+        profiles.follow(policy);
         return Outcome.of(Status.APPLIED);
     }
 
@@ -302,8 +302,7 @@ public final class Model {
     }
 
     private Optional<String> anchorAmong(Stream<String> strongestFirst) {
-        return strongestFirst.min(
-                Comparator.comparingInt(each -> Member.ownerClassOf(each, policy)));
+        return strongestFirst.min(Comparator.comparingInt(each -> Member.ownerClassOf(each, policy)));
     }
 
     /** The key of the strongest, unless the link has come before and found another the strongest, under another policy. */
@@ -355,15 +354,22 @@ public final class Model {
         List<Member> named = stored(event).toList();
         List<Member> due = due(event).toList();
         // An entry reads only what it names, so a member stays until entries have named all its held partners.
-        due.stream()
-                .flatMap(member -> named.stream().map(member.claims::get))
-                .filter(claim -> claim != null && claim.isHeld())
-                .toList()
-                .forEach(claims::delete);
+        for (Member member : due.reversed()) {
+            for (Member partner : named) {
+                Claim claim = member.claims.get(partner);
+                if (claim != null && claim.isHeld()) {
+                    claims.delete(claim);
+                    partner.noteExpiryOf(member);
+                }
+            }
+        }
         List<Member> leaving = due.stream()
                 .filter(member -> member.claims.values().stream().noneMatch(Claim::isHeld))
                 .toList();
-        leaving.forEach(claims::noteExpiry);
+        for (Member member : leaving) {
+            claims.noteExpiry(member);
+            member.claims.keySet().forEach(partner -> partner.noteExpiryOf(member));
+        }
         Stream<Member> aliases = leaving.stream().flatMap(Member::aliases).filter(alias -> alias.claims.size() == 1);
         remove(Stream.concat(leaving.stream(), aliases).toList());
         return Outcome.of(Status.APPLIED);

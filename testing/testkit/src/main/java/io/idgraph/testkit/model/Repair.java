@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class Repair {
     private static final int HUB_PARTNERS = 20;
+    private static final int OWN_CONTACTS_MAX = 5;
 
     private final Blocks blocks;
     private final Set<Member> suspects = new HashSet<>();
@@ -109,16 +110,27 @@ final class Repair {
                 .anyMatch(crowd -> member.everPairedWith(crowd) >= HUB_PARTNERS && !isSpared(member, crowd, policy));
     }
 
-    /** A person confirms her own and no other, while a till's customers confirm none or many. */
+    /** A person confirms her own few and no other, while a till's customers confirm none or many. */
     private static boolean isSpared(Member member, String crowd, Policy policy) {
-        if (crowd.equals("login") && member.level(policy) != Strength.STRONG) {
-            return false;
+        if (crowd.equals("login")) {
+            return member.level(policy) == Strength.STRONG && hasConfirmedHerOwn(member, crowd);
         }
-        List<Claim> confirmed = confirmedWith(member, crowd);
-        if (confirmed.isEmpty() && member.is(crowd)) { // It may itself be her own.
-            confirmed = confirmedWith(member, "login");
+        boolean hasConfirmedAny = !confirmedWith(member, crowd).isEmpty();
+        if (member.isLoginOrEmail()) {
+            return hasConfirmedHerOwn(member, hasConfirmedAny ? crowd : member.is("login") ? "email" : "login");
         }
-        return confirmed.size() == 1 && confirmed.getFirst().linked && !confirmed.getFirst().doubted;
+        Member login = member.profile.oldestLogin;
+        return (!hasConfirmedAny || hasConfirmedHerOwn(member, crowd))
+                && login != null
+                && member.countedPartners(crowd) - login.countedPartners(crowd) < HUB_PARTNERS / 2
+                && isSpared(login, crowd, policy);
+    }
+
+    private static boolean hasConfirmedHerOwn(Member member, String kind) {
+        List<Claim> confirmed = confirmedWith(member, kind);
+        return !confirmed.isEmpty()
+                && confirmed.size() <= (kind.equals("login") ? 1 : OWN_CONTACTS_MAX)
+                && confirmed.stream().allMatch(claim -> claim.linked && !claim.doubted);
     }
 
     private static List<Claim> confirmedWith(Member member, String crowd) {
