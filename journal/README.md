@@ -178,6 +178,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [moving-in](moving-in.md): Parquet, other systems' profiles, and a faster import.
 - [import-invents-no-sighting](import-invents-no-sighting.md): how an old profile's links are dated.
 - [parquet-library](parquet-library.md): why parquet-java reads Parquet, and a comparison with Arrow.
+- [what-a-restore-may-assume](what-a-restore-may-assume.md): consent, the time from which to resend erasures, and `archived`.
 - [aliases](aliases.md): old profile IDs that keep resolving.
 - [client-connections](client-connections.md): the Java client's own connections.
 - [kafka-catch-up](kafka-catch-up.md): leaving a slow tenant's records in the topic.

@@ -22,6 +22,7 @@ public final class Restore {
      * @param keys how many came with it
      * @param loneSnapshot if so, erasures made since that must be sent again
      * @param acceptedLoss what would have stopped it without {@link #acceptLoss}
+     * @param resendErasuresFrom in epoch milliseconds. It may lack the erasures that were sent from then on. Null if it lacks none
      */
     public record Result(
             String tenant,
@@ -30,7 +31,8 @@ public final class Restore {
             int keys,
             boolean loneSnapshot,
             @Nullable String failure,
-            @Nullable String acceptedLoss) {}
+            @Nullable String acceptedLoss,
+            @Nullable Long resendErasuresFrom) {}
 
     record Progress(boolean done, double progress, @Nullable String failure, List<Result> tenants) {}
 

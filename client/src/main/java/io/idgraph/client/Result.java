@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param removed for an erasure, how many identifiers went, and for an unsuppress, how many suppressions. A duplicate does not say
  * @param heldPartners for an erasure, the first 1,000 of those that only held pairs tied to them. They stay
  * @param profileId with {@code version} and {@code profileOf}, see {@link Tenant#sendWithProfiles}
+ * @param archived for an erasure, whether the archive is known to have it, so that no restore undoes it. Null if there is no archive
  */
 public record Result(
         Status status,
@@ -30,7 +31,37 @@ public record Result(
         List<String> heldPartners,
         @Nullable String profileId,
         long version,
-        @Nullable String profileOf) {
+        @Nullable String profileOf,
+        @Nullable Boolean archived) {
+    public Result(
+            Status status,
+            long position,
+            @Nullable String reason,
+            @Nullable String message,
+            List<HeldPair> held,
+            List<Ignored> ignored,
+            boolean stillConnected,
+            long removed,
+            List<String> heldPartners,
+            @Nullable String profileId,
+            long version,
+            @Nullable String profileOf) {
+        this(
+                status,
+                position,
+                reason,
+                message,
+                held,
+                ignored,
+                stillConnected,
+                removed,
+                heldPartners,
+                profileId,
+                version,
+                profileOf,
+                null);
+    }
+
     public Result(
             Status status,
             long position,
@@ -89,7 +120,8 @@ public record Result(
                 heldPartners,
                 other.profileId,
                 other.version,
-                other.profileOf);
+                other.profileOf,
+                archived);
     }
 
     /** The newest position that it shows. A stamp can be from after its link, if it came with a later delivery or lookup. */

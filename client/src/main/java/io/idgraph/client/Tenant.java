@@ -441,7 +441,11 @@ public final class Tenant {
             progress = call(request);
         } while (!progress.path("done").asBoolean());
         return new Recovered(
-                progress.path("log_end").asLong(), progress.path("kept_as").textValue());
+                progress.path("log_end").asLong(),
+                progress.path("kept_as").textValue(),
+                progress.has("resend_erasures_from")
+                        ? progress.get("resend_erasures_from").asLong()
+                        : null);
     }
 
     /** The last resort for a tenant that is set aside and cannot be recovered. */

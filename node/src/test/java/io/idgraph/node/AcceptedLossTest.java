@@ -140,9 +140,13 @@ class AcceptedLossTest extends LossFixture {
 
         cluster.awaitSetAside(true);
         if (homeGoesBack) {
-            assertThatThrownBy(() -> cluster.recover(tenant, false)).hasMessageContaining("--yes");
+            assertThatThrownBy(() -> cluster.recover(tenant, false)).hasMessageContaining("had reached");
+            assertThatThrownBy(() -> cluster.recover(tenant, RecoveryRequest.WITH_LOSS))
+                    .hasMessageContainingAll("no archive", "--accept-lost-erasures");
         }
-        String keptAs = cluster.recover(tenant, homeGoesBack ? RecoveryRequest.WITH_LOSS : RecoveryRequest.EXACT)
+        String keptAs = cluster.recover(
+                        tenant,
+                        homeGoesBack ? RecoveryRequest.WITH_LOSS.acceptingLostErasures() : RecoveryRequest.EXACT)
                 .keptAs();
         assertThat(keptAs).isEqualTo(homeGoesBack ? "lost-" + tenant.id() : null);
         if (keptAs != null) {
@@ -356,7 +360,7 @@ class AcceptedLossTest extends LossFixture {
         }
         goBackToStarvedNode();
         cluster.awaitSetAside(true);
-        cluster.recover(old, RecoveryRequest.WITH_LOSS);
+        cluster.recover(old, RecoveryRequest.WITH_LOSS.acceptingLostErasures());
         TenantEntry tenant = cluster.call("n0", service -> service.tenant("t"));
 
         cluster.put("t", 4);

@@ -119,7 +119,9 @@ class ArchiveRestoreTest {
         source.cluster.write("n0", tenants.getFirst(), history(50, 100));
         source.cluster.world.runFor(PROMISED_MILLIS);
         RestoreFixture target = source.elsewhere();
-        target.store().names().stream().filter(name -> !sound.contains(name)).forEach(target.store()::damage);
+        target.store().names().stream()
+                .filter(name -> !sound.contains(name) && name.contains("/log/"))
+                .forEach(target.store()::damage);
 
         assertThat(statuses(target.run(RestoreRequest.ofAll(URL))))
                 .isEqualTo(Map.of(RestoreProgress.Status.FAILED, 2L));

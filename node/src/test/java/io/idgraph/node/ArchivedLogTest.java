@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.backup.archive.Archive;
 import io.idgraph.backup.archive.Archives;
-import io.idgraph.backup.archive.LogExtent;
+import io.idgraph.backup.archive.FolderHistories;
 import io.idgraph.backup.logarchive.ArchivedLog;
 import io.idgraph.backup.logarchive.ArchivedRun;
 import io.idgraph.cluster.history.HistoryRecord;
@@ -243,9 +243,9 @@ class ArchivedLogTest extends LossFixture {
 
     private ArchivedLog load(long id, List<TenantEntry> tenants) {
         var starts = tenants.stream()
-                .map(tenant -> new ArchivedLog.Start(tenant.lineage().id(), 0, 0, 0, LogExtent.UNKNOWN))
+                .map(tenant -> ArchivedLog.Start.atBirth(tenant.lineage().id()))
                 .toList();
-        return await(ArchivedLog.load(reader.loop(), scratch, archive, id, starts));
+        return await(ArchivedLog.load(reader.loop(), scratch, archive, id, FolderHistories.ANY, starts));
     }
 
     private ArchivedRun runOf(TenantEntry tenant) {

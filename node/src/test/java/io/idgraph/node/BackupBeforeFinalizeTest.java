@@ -171,7 +171,7 @@ class BackupBeforeFinalizeTest {
     @Test
     void andItsAcceptedLossesAreReported() {
         var result = new RestoreProgress.Result(
-                "shop", RestoreProgress.Status.RESTORED, 1, 0, false, null, List.of(Editions.REST_IS_LATER));
+                "shop", RestoreProgress.Status.RESTORED, 1, 0, false, null, List.of(Editions.REST_IS_LATER), 7L);
         var progress = new RestoreProgress(true, 1, null, List.of(result));
 
         assertThat(RestoreProgress.read(progress.writeTo(new ByteWriter()).reader()))

@@ -1,27 +1,32 @@
 package io.idgraph.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RecoveryRequest;
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.graph.event.Op;
 import io.idgraph.rpc.Failure;
-import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unmarked clones run on other machines, and write to the folder of their originals. */
-class ClonedRegistersTest extends ColdRestoreFixture {
+class ClonedRegistersTest extends ClonesFixture {
     private static final KeyHash KEY = KeyHash.of("a key");
 
-    private final TestCluster clones = new TestCluster(TestCluster.TINY);
+    ClonedRegistersTest() {
+        super(Levels.OF_THIS_RELEASE);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 12})
@@ -101,7 +106,6 @@ class ClonedRegistersTest extends ColdRestoreFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "log objects do not say whose history they are", withExceptions = AssertionError.class)
     void theChoiceOfAHistoryHoldsForTheLogToo() {
         runClones(List.of("/registers/", "/log/"), () -> {
             clones.put("trial", 1);
@@ -118,31 +122,69 @@ class ClonedRegistersTest extends ColdRestoreFixture {
         assertThat(ArchiveScenes.served(heir, "shop", "trial", "real")).containsExactly("real");
     }
 
-    private void runClones(Runnable use) {
-        runClones(List.of("/registers/"), use);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historiesThatDifferOnlyInEventsNeedAChoiceWhichGivesEachItsOwn(boolean clonesTakeSnapshot) {
+        runClones(List.of("/registers/", "/log/", "/tenants/"), () -> {
+            clones.write("n0", original, TestCluster.link(1, "login:trial"));
+            if (clonesTakeSnapshot) {
+                new RestoreFixture(clones).snapshotAll();
+            }
+        });
+        cluster.world.runFor(30_000);
+        archiveLink("login:real");
+
+        String refusal = archive.elsewhere().failureOf(ArchiveScenes.withYes(ArchiveScenes.ALL));
+        assertThat(refusal).contains("last archived by", "--cluster");
+        List<List<String>> served = historiesIn(refusal, "")
+                .map(history -> {
+                    RestoreFixture heir = archive.elsewhere();
+                    heir.restore(history);
+                    return ArchiveScenes.served(heir, "shop", "ada", "trial", "real");
+                })
+                .toList();
+
+        assertThat(served).containsExactlyInAnyOrder(List.of("ada", "trial"), List.of("ada", "real"));
     }
 
-    /** The clones have a world of their own, so these folders are carried over. They delete the registers that they stem from. */
-    private void runClones(List<String> folders, Runnable use) {
-        cluster.world.runFor(10_000);
-        List<Drive.Image> volumes = backUp();
-        var theirs = clones.world.store(ARCHIVE);
-        archive.store().copyTo(theirs);
-        for (int i = 0; i < volumes.size(); i++) {
-            clones.nodeMachines().get(i).losePower();
-            clones.nodeMachines().get(i).drive().restore(volumes.get(i), true);
-        }
-        clones.startStopped();
-        clones.world.runFor(10_000);
-        use.run();
-        clones.world.runFor(10_000);
-        theirs.names().stream()
-                .filter(name -> folders.stream().noneMatch(name::contains))
-                .forEach(theirs::lose);
-        archive.store().names().stream()
-                .filter(name -> name.contains("/registers/"))
-                .forEach(archive.store()::lose);
-        theirs.copyTo(archive.store());
+    @Test
+    void theClonesRemovalsHideNoErasureOfTheOriginals() {
+        archiveLink("login:bob");
+        long before = archive.describe(original).position();
+        runClones(List.of("/registers/", "/log/", "/removals/"), () -> {
+            clones.put("trial", 1);
+            clones.write("n0", original, TestCluster.operator(Op.ERASE, "trial", 5, "login:bob"));
+        });
+        archive.tenant("later", 1);
+        cluster.world.runFor(30_000);
+        archiveErasureOfAda();
+        RestoreFixture heir = archive.elsewhere();
+        long history =
+                choosing(heir.failureOf(ArchiveScenes.ALL), "tenants \\[later").cluster();
+
+        heir.restore(new RestoreRequest(ARCHIVE, "shop", before, RestoreRequest.END, null, 0, history, false, false));
+
+        assertThat(ArchiveScenes.served(heir, "shop", "ada", "bob")).isEmpty();
+    }
+
+    @Test
+    void aRecoveryFromCopiesTakesNeitherHistoryUnasked() {
+        runClones(
+                List.of("/registers/", "/log/"),
+                () -> clones.write("n0", original, TestCluster.link(1, "login:trial")));
+        cluster.world.runFor(30_000);
+        archiveLink("login:real");
+
+        restoreBackup();
+
+        assertThatThrownBy(() -> recover("shop", RecoveryRequest.WITH_LOSS)).hasMessageContaining("two histories");
+        recover("shop", RecoveryRequest.WITH_LOSS.acceptingLostErasures());
+        assertThat(ArchiveScenes.served(archive, "shop", "ada", "trial", "real"))
+                .containsExactly("ada");
+    }
+
+    private void runClones(Runnable use) {
+        runClones(List.of("/registers/"), use);
     }
 
     /** Each leaps, so that the originals' version passes that of the clones. */
@@ -156,22 +198,23 @@ class ClonedRegistersTest extends ColdRestoreFixture {
     }
 
     private static RestoreRequest choosing(String refusal, String what) {
-        String history = Pattern.compile("(\\w{16}) \\(only it has the " + what)
+        return historiesIn(refusal, what).findFirst().orElseThrow();
+    }
+
+    private static Stream<RestoreRequest> historiesIn(String refusal, String what) {
+        return Pattern.compile("(\\w{16}) \\(only it has the " + what)
                 .matcher(refusal)
                 .results()
-                .findFirst()
-                .orElseThrow()
-                .group(1);
-        return new RestoreRequest(
-                ARCHIVE,
-                null,
-                RestoreRequest.END,
-                RestoreRequest.END,
-                null,
-                0,
-                Long.parseLong(history, 16),
-                false,
-                false);
+                .map(history -> new RestoreRequest(
+                        ARCHIVE,
+                        null,
+                        RestoreRequest.END,
+                        RestoreRequest.END,
+                        null,
+                        0,
+                        Long.parseLong(history.group(1), 16),
+                        false,
+                        false));
     }
 
     private String problems() {

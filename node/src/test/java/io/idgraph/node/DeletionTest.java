@@ -243,7 +243,8 @@ class DeletionTest extends PurgeFixture {
         TenantEntry shop = tenantWithAda(4);
         setAside(shop);
         if (isRecovered) {
-            assertThat(cluster.recover(shop, RecoveryRequest.WITH_LOSS).keptAs())
+            assertThat(cluster.recover(shop, RecoveryRequest.WITH_LOSS.acceptingLostErasures())
+                            .keptAs())
                     .isNotNull();
         }
 

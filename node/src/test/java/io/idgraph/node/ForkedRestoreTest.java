@@ -5,9 +5,11 @@ import static io.idgraph.cluster.api.RecoveryRequest.WITH_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.state.Address;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.rpc.Method;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ForkedRestoreTest extends ColdRestoreFixture {
     ForkedRestoreTest() {
         super(BEFORE_FINALIZE);
+    }
+
+    @Test
+    void aRecoveryBeforeItIsSetDoesNotHideTheArchive() {
+        restoreFromBeforeArchive(this::archiveErasureOfAda);
+        new FaultyPeer(cluster.world)
+                .send(
+                        Method.STOP_HOME,
+                        new Address(original.home(), original.id()).request().i64(original.seed()));
+        cluster.awaitSetAside(true);
+        recover("shop", EXACT);
+
+        setArchive(ARCHIVE);
+        recover("shop", WITH_LOSS);
+
+        assertThat(has("shop", "login:ada")).isFalse();
     }
 
     @Test

@@ -7,9 +7,7 @@ import static io.idgraph.node.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.idgraph.cluster.api.ShardWrite;
 import io.idgraph.graph.event.Event;
-import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
@@ -24,18 +22,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Copies that name no archive take no writes until the operator has said whether there is one. */
+/** Copies that name no archive serve no tenant until the operator has said whether there is one. */
 class HeldRestoreTest extends ColdRestoreFixture {
     private static final String PHONE = "phone:+14155552671";
     private static final Event ERASURE = operator(Op.ERASE, "e", 5, "login:ada");
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void everyWriteIsRefusedWithTheCommandsButReadsAreAnswered(int partitions) {
+    void everyCallIsRefusedWithTheCommands(int partitions) {
         archive.tenant("shop", partitions);
-        restoreFromBeforeArchive(() -> {});
+        restoreFromBeforeArchive(this::archiveErasureOfAda);
 
-        assertRefusesWrites();
+        assertServesNothing();
+        turnArchiveOff();
         assertThat(has("shop", "login:ada")).isTrue();
         assertThat(archive.exists("new")).isFalse();
     }
@@ -47,14 +46,18 @@ class HeldRestoreTest extends ColdRestoreFixture {
         cluster.nodeMachines().forEach(Machine::losePower);
         cluster.startStopped();
         cluster.world.runFor(10_000);
-        assertRefusesWrites();
+        assertServesNothing();
 
-        archive.restore(RestoreFixture.one("shop", "copy", 0));
-        assertRefusesWrites();
+        assertThat(archive.run(RestoreFixture.one("shop", "copy", 0))
+                        .results()
+                        .getFirst()
+                        .error())
+                .isNull();
+        assertServesNothing();
 
         markAndStart(backUp());
         awaitCensus();
-        assertRefusesWrites();
+        assertServesNothing();
     }
 
     @Test
@@ -108,7 +111,7 @@ class HeldRestoreTest extends ColdRestoreFixture {
 
         cluster.nodeMachines().forEach(machine -> machine.jumpWallClock(twentyDays));
         cluster.world.runFor(90_000);
-        assertThat(has("shop", "cookie:c")).isTrue();
+        assertThat(idOf(original, "cookie:c")).isNotNull();
 
         turnArchiveOff();
         cluster.world.runFor(90_000);
@@ -116,14 +119,10 @@ class HeldRestoreTest extends ColdRestoreFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"off", "/typo", "marked again"})
+    @ValueSource(strings = {"off", "marked again"})
     void aClusterThatHasGoneOnWithoutTheArchiveNeverJoinsIt(String way) {
         restoreFromBeforeArchive(() -> archiveLink("login:eve"));
-        if (way.equals("/typo")) {
-            setArchive(way);
-        } else {
-            turnArchiveOff();
-        }
+        turnArchiveOff();
         save(ERASURE);
         if (way.equals("marked again")) {
             markAndStart(backUp());
@@ -134,9 +133,21 @@ class HeldRestoreTest extends ColdRestoreFixture {
         assertThatThrownBy(() -> setArchive(ARCHIVE)).hasMessageContainingAll("another history", "new URL");
 
         assertThat(archive.store().names()).isEqualTo(objects);
+        forgoArchiveIfAsked();
         setArchive("/new");
         archiveLink("login:since");
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aMistypedUrlIsNoConsentToGoOnWithout() {
+        restoreFromBeforeArchive(this::archiveErasureOfAda);
+
+        assertThatThrownBy(() -> setArchive("/typo")).hasMessageContainingAll("Check the URL", "backup off");
+        assertServesNothing();
+        setArchive(ARCHIVE);
+        recover("shop", WITH_LOSS);
+        assertThat(has("shop", "login:ada")).isFalse();
     }
 
     @Test
@@ -182,18 +193,14 @@ class HeldRestoreTest extends ColdRestoreFixture {
         assertThat(has("shop", "login:ada")).isFalse();
     }
 
-    private void assertRefusesWrites() {
-        var shop = archive.find("shop");
-        EventBatch events = EventBatch.of(List.of(ERASURE));
-        var together = new ShardWrite(shop.home(), 1, events.byteSize());
-        together.add(shop, "", events);
-        cluster.call("n1", service -> {
-            service.writeTogether(together, 1_000);
-            return together.done();
-        });
-
-        assertThat(together.failure(0)).hasMessageContainingAll("backup set", "backup off");
-        Stream.<Runnable>of(() -> save(ERASURE), () -> expireCookiesAfter(1), () -> archive.tenant("new", 1))
+    private void assertServesNothing() {
+        // The calls that skip the loop, and those for many tenants, go by this.
+        assertThat(cluster.administration("n1").cachedTenant("shop")).isNull();
+        Stream.<Runnable>of(
+                        () -> has("shop", "login:ada"),
+                        () -> save(ERASURE),
+                        () -> expireCookiesAfter(1),
+                        () -> archive.tenant("new", 1))
                 .forEach(write -> assertThatThrownBy(write::run).hasMessageContainingAll("backup set", "backup off"));
         assertThat(problems()).singleElement().asString().contains("restore_needs_archive", "backup set", "backup off");
     }

@@ -16,7 +16,8 @@ class KeptCopyTest extends PurgeFixture {
     void backupsAndRestoresSucceedBesideIt() {
         TenantEntry old = tenantWithAda(4);
         setAside(old);
-        String kept = cluster.recover(old, RecoveryRequest.WITH_LOSS).keptAs();
+        String kept = cluster.recover(old, RecoveryRequest.WITH_LOSS.acceptingLostErasures())
+                .keptAs();
         setArchive();
         cluster.world.runFor(60_000);
 

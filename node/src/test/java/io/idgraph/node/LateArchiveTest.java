@@ -5,13 +5,11 @@ import static io.idgraph.cluster.api.RecoveryRequest.WITH_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.rpc.Failure;
-import io.idgraph.rpc.Method;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import java.util.List;
@@ -87,26 +85,11 @@ class LateArchiveTest extends ColdRestoreFixture {
         assertAdaIsNotServed();
     }
 
-    @Test
-    void aRecoveryBeforeItIsSetDoesNotHideTheArchive() {
-        restoreFromBeforeArchive(this::archiveErasureOfAda);
-        new FaultyPeer(cluster.world)
-                .send(
-                        Method.STOP_HOME,
-                        new Address(original.home(), original.id()).request().i64(original.seed()));
-        cluster.awaitSetAside(true);
-        recover("shop", EXACT);
-
-        setArchive(ARCHIVE);
-        recover("shop", WITH_LOSS);
-
-        assertThat(has("shop", "login:ada")).isFalse();
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void movingToTheArchiveOfADrillFromCopiesSetsNothingAside(boolean hadItsOwn) {
         restoreFromBeforeArchive(() -> {});
+        turnArchiveOff();
         if (hadItsOwn) {
             setArchive("/own");
         }

@@ -165,7 +165,7 @@ class LaterRemovalsTest {
         cluster.world.runFor(ARCHIVING_MILLIS);
         RestoreFixture target = elsewhereWithoutLogSince(older);
 
-        TenantEntry copy = target.restore(ArchiveScenes.withYes(ArchiveScenes.ALL));
+        TenantEntry copy = target.restore(ArchiveScenes.ALL.acceptingLostErasures());
 
         assertThat(identifiersOf(target, copy)).hasSize(PEOPLE);
     }

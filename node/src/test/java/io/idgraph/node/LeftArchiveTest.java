@@ -115,8 +115,8 @@ class LeftArchiveTest {
         moveArchive(heir);
 
         RestoreFixture next = heir.elsewhere();
-        assertThat(next.failureOf(ALL)).contains("went on without", "--yes");
-        next.restore(withYes(ALL));
+        assertThat(next.failureOf(withYes(ALL))).contains("went on without", "--accept-lost-erasures");
+        next.restore(ALL.acceptingLostErasures());
     }
 
     @Test
@@ -158,9 +158,9 @@ class LeftArchiveTest {
         RestoreRequest copy = RestoreFixture.one("shop", "copy", 0);
 
         RestoreFixture other = source.elsewhere();
-        assertThat(other.failureOf(copy)).contains("erasures", "--yes");
-        assertThat(other.failureOf(ArchiveScenes.shopAt(position))).contains("erasures", "--yes");
-        other.restore(withYes(copy));
+        assertThat(other.failureOf(withYes(copy))).contains("--accept-lost-erasures");
+        assertThat(other.failureOf(ArchiveScenes.shopAt(position))).contains("--accept-lost-erasures");
+        other.restore(copy.acceptingLostErasures());
 
         source.restore(copy);
         assertThat(ArchiveScenes.served(source, "copy", "ada")).isEmpty();

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The archive loses the newest objects of its log, which have an erasure, and perhaps those of its removals too. */
 class LostEndOfRemovalsTest {
@@ -78,22 +77,43 @@ class LostEndOfRemovalsTest {
                 .contains("removals", "--accept-lost-erasures");
     }
 
+    /** The archive then equals that of a cluster which was lost before the erasure. */
     @Test
-    @ExpectedToFail(
-            value = "only the extent, which follows, says that it was there",
-            withExceptions = AssertionError.class)
-    void norWhenTheExtentHasYetToGetItToo() {
+    void ifTheExtentHasYetToGetItTooTheRestoreAsksForItAgain() {
+        long sentAt = source.cluster.world.machine("n0").wallMillis();
         older = source.store().names();
         source.store().refuse(name -> name.contains("/log/") || name.contains("/extents/"));
         erase(source, "shop", "eve");
         RestoreFixture target = source.elsewhere();
         loseNewest(target, "/removals/");
 
-        assertThat(target.failureOf(withYes(ALL))).contains("--accept-lost-erasures");
+        assertThat(target.run(ALL).results().getFirst().resendErasuresFromMillis())
+                .isBetween(sentAt - 180_000, sentAt);
     }
 
     @Test
-    @ExpectedToFail(value = "an extent of level 2 does not list the removals", withExceptions = AssertionError.class)
+    void norWhenOlderExtentsCouldNotBeDeleted() {
+        source.store().setRefusesDeletes(true);
+        source.store().refuse(name -> name.contains("/log/"));
+        for (int i = 0; i < 6; i++) {
+            older = source.store().names();
+            erase(source, "shop", "person" + i);
+            RestoreFixture target = source.elsewhere();
+            loseNewest(target, "/removals/");
+
+            assertThat(target.failureOf(withYes(ALL))).contains("lacks its removals", "--accept-lost-erasures");
+        }
+    }
+
+    @Test
+    void norWhenTheExtentIsLostWithThem() {
+        RestoreFixture target = source.elsewhere();
+        List.of("/log/", "/removals/", "/extents/").forEach(folder -> loseNewest(target, folder));
+
+        assertThat(target.failureOf(withYes(ALL))).contains("no extent", "--accept-lost-erasures");
+    }
+
+    @Test
     void norFromAFolderOfTheSecondLevel() {
         var old = new RestoreFixture(ColdRestoreFixture.clusterOf(() -> ColdRestoreFixture.BEFORE_FINALIZE));
         old.tenant("shop", 1);

@@ -2,6 +2,7 @@ package io.idgraph.node;
 
 import static io.idgraph.node.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.control.api.TenantEntry;
@@ -22,13 +23,15 @@ class OpenRecoveryIssuesTest extends LossFixture {
     private final List<Drive.Image> backup = backUp();
 
     @Test
-    @ExpectedToFail(value = "no restored disk has the erasure", withExceptions = AssertionError.class)
-    void anErasureOutlivesARestoreWithoutAnArchive() {
+    void anErasureOutlivesARestoreWithoutAnArchiveUntilItIsGivenUp() {
         cluster.write("n0", tenant, operator(Op.ERASE, "e", 5, "cookie:kept"));
 
-        restore(backup);
+        cluster.nodeMachines().forEach(Machine::kill);
+        markAndStart(backup);
+        awaitCensus();
 
-        assertThat(idOf(tenant, "cookie:kept")).isNull();
+        assertThatThrownBy(() -> cluster.call("n1", service -> service.tenant("t")))
+                .hasMessageContainingAll("erased", "backup off");
     }
 
     @Test

@@ -398,7 +398,8 @@ class PurgeTest extends PurgeFixture {
     void soDoesACopyThatARecoveryHasKept() {
         TenantEntry old = tenantWithAda(4);
         setAside(old);
-        String kept = cluster.recover(old, RecoveryRequest.WITH_LOSS).keptAs();
+        String kept = cluster.recover(old, RecoveryRequest.WITH_LOSS.acceptingLostErasures())
+                .keptAs();
         TenantEntry shop = fixture.find("shop");
         long erasure = erase(shop, 0);
         cluster.world.runFor(60_000);

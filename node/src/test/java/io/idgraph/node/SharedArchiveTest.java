@@ -126,11 +126,12 @@ class SharedArchiveTest {
         RestoreFixture heir = production.elsewhere();
         assertThat(heir.failureOf(RestoreRequest.ofAll(URL))).contains("--keep-keys");
         assertThat(heir.failureOf(one("shop", null, 0))).contains("--keep-keys");
-        assertThat(heir.failureOf(one("shop", "copy", 0))).contains("--yes");
-        heir.restore(ArchiveScenes.withYes(one("shop", "copy", 0)));
+        assertThat(heir.failureOf(one("shop", "copy", 0))).contains("--accept-lost-erasures");
+        heir.restore(one("shop", "copy", 0).acceptingLostErasures());
         assertThat(workingKeys(heir)).isEmpty();
 
-        heir.restore(allOf(0, true));
+        assertThat(heir.failureOf(allOf(0, true))).contains("--accept-lost-erasures");
+        heir.restore(allOf(0, true).acceptingLostErasures());
         assertThat(workingKeys(heir)).contains("app", "everywhere");
     }
 

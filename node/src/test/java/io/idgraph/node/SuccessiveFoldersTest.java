@@ -58,8 +58,8 @@ class SuccessiveFoldersTest {
         add(first, "shop", "bob");
 
         RestoreFixture second = first.elsewhere();
-        assertThat(second.failureOf(ALL)).contains("went on without", "--yes");
-        second.restore(withYes(ALL));
+        assertThat(second.failureOf(withYes(ALL))).contains("went on without", "--accept-lost-erasures");
+        second.restore(ALL.acceptingLostErasures());
     }
 
     @ParameterizedTest

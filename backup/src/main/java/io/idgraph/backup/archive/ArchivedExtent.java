@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.Sweep;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,6 +34,12 @@ public record ArchivedExtent(Archive archive, long cluster) {
      */
     public record Ends(LogExtent log, long unprunedFromMillis, SortedMap<Long, Long> removals) {
         public static final Ends UNKNOWN = new Ends(LogExtent.UNKNOWN, Long.MAX_VALUE, new TreeMap<>());
+
+        public Ends raisedTo(Ends other) {
+            SortedMap<Long, Long> raised = new TreeMap<>(removals);
+            other.removals.forEach((lineage, position) -> raised.merge(lineage, position, Math::max));
+            return new Ends(log.raisedTo(other.log), Math.max(unprunedFromMillis, other.unprunedFromMillis), raised);
+        }
     }
 
     /** Unknown if the folder never had one. It fails if the record is lost or damaged. */
@@ -77,9 +85,19 @@ public record ArchivedExtent(Archive archive, long cluster) {
         if (records.isEmpty() && children.contains(KEPT)) {
             throw archive.damaged(folder() + " has lost its record");
         }
-        return records.isEmpty()
-                ? completedFuture(Ends.UNKNOWN)
-                : archive.get(records.getLast()).thenApply(in -> read(in, children.contains(KEPT)));
+        if (records.isEmpty()) {
+            return completedFuture(Ends.UNKNOWN);
+        }
+        // Names do not order the records that count as many log objects, and a store may have refused to delete the
+        // older.
+        String furthest = records.getLast().substring(0, records.getLast().indexOf('-', folder().length()));
+        List<Ends> read = new ArrayList<>();
+        return Sweep.over(
+                        records.stream()
+                                .filter(name -> name.startsWith(furthest))
+                                .toList(),
+                        name -> archive.get(name).thenAccept(in -> read.add(read(in, children.contains(KEPT)))))
+                .thenApply(_ -> read.stream().reduce(Ends::raisedTo).orElseThrow());
     }
 
     private static Ends read(ByteReader in, boolean isKept) {

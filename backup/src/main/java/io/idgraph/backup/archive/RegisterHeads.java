@@ -41,6 +41,11 @@ record RegisterHeads(List<Head> heads) {
         boolean stemsFrom(long earlier) {
             return earlier <= version && (skipped == null || !skipped.contains(earlier));
         }
+
+        /** Not every change is followed by a register, so a later version counts if no leap led to it. */
+        boolean has(HistoryMark mark) {
+            return mark.landing() <= version && stemsFrom(Math.min(mark.version(), version));
+        }
     }
 
     /** Empty if the cluster has archived nothing. */
@@ -79,13 +84,11 @@ record RegisterHeads(List<Head> heads) {
                 .anyMatch(one -> one.lineage().id() == lineage);
     }
 
-    /** That of the only history that has had this version. It may have got further since a refusal named that. */
-    Optional<Register> ofHistory(long version) {
+    /** The only history that has had this version. It may have got further since a refusal named that. */
+    Optional<Head> ofHistory(long version) {
         List<Head> found =
                 heads.stream().filter(head -> head.stemsFrom(version)).toList();
-        return heads.size() > 1 && found.size() == 1
-                ? Optional.of(found.getFirst().register())
-                : Optional.empty();
+        return heads.size() > 1 && found.size() == 1 ? Optional.of(found.getFirst()) : Optional.empty();
     }
 
     /** Names each history, and what only it has. */

@@ -37,6 +37,8 @@ public final class Registers {
     private final Map<Long, List<KeyEntry>> clusterKeys = new HashMap<>();
     private final Map<Long, List<Long>> ranBeside = new HashMap<>();
     private final SortedMap<Long, Register> byCluster = new TreeMap<>();
+    private final Map<Long, RegisterHeads> headsByCluster = new TreeMap<>();
+    private final Map<Long, RegisterHeads.Head> chosenHeads = new HashMap<>();
     private final Map<Long, RegisterHeads> disputed = new TreeMap<>();
     private final Set<TenantFolder> folders = new HashSet<>();
     private final Set<TenantFolder> unborn = new HashSet<>();
@@ -121,13 +123,14 @@ public final class Registers {
 
     /** Takes the history with this ID for its folder's only one, and gives that folder. Any other ID is a folder's own. */
     public long choose(long id) {
-        for (Map.Entry<Long, RegisterHeads> folder : disputed.entrySet()) {
-            Optional<Register> chosen = id == 0 || byCluster.containsKey(id)
+        for (Map.Entry<Long, RegisterHeads> folder : headsByCluster.entrySet()) {
+            Optional<RegisterHeads.Head> chosen = id == 0 || byCluster.containsKey(id)
                     ? Optional.empty()
                     : folder.getValue().ofHistory(id);
             if (chosen.isPresent()) {
                 long cluster = folder.getKey();
-                byCluster.put(cluster, chosen.get());
+                byCluster.put(cluster, chosen.get().register());
+                chosenHeads.put(cluster, chosen.get());
                 disputed.remove(cluster);
                 indexAgain();
                 return cluster;
@@ -138,13 +141,17 @@ public final class Registers {
 
     /** Throws {@code CONFLICT} if the folder has registers of two histories that differ in more than their revocations. */
     public void requireOneHistory(long cluster) {
-        RegisterHeads heads = disputed.get(cluster);
-        if (heads != null) {
+        if (disputed.containsKey(cluster)) {
             throw new ServiceException(
-                    Failure.CONFLICT,
-                    "unmarked clones have written to the folder " + ArchivePaths.number(cluster)
-                            + ", which has the histories " + heads.describe() + "; choose one with --cluster");
+                    Failure.CONFLICT, historiesOf(cluster).describe() + "; choose one with --cluster");
         }
+    }
+
+    public FolderHistories historiesOf(long cluster) {
+        RegisterHeads heads = headsByCluster.get(cluster);
+        return heads == null
+                ? FolderHistories.ANY
+                : new FolderHistories(cluster, heads.heads(), chosenHeads.get(cluster));
     }
 
     /** Whether only some of a folder's histories have deleted the tenant, and no later folder has it. */
@@ -454,6 +461,7 @@ public final class Registers {
         return RegisterHeads.read(archive, cluster)
                 .thenAccept(found -> found.ifPresent(heads -> {
                     byCluster.put(cluster, heads.agreed());
+                    headsByCluster.put(cluster, heads);
                     if (heads.areDisputed()) {
                         disputed.put(cluster, heads);
                     }

@@ -24,7 +24,8 @@
  *   <dd>Its manifest is written last and deleted first. Older snapshots go only once it has been read back.
  *   <dt>Log
  *   <dd>Objects are numbered for each shard, and pruned in that order. Digests chain a tenant's records, so two histories
- *       never join.
+ *       never join. From level 4, log objects and snapshots have a {@code HistoryMark}, by which a reader tells
+ *       the originals' from those of unmarked clones.
  *   <dt>Removals
  *   <dd>Expiry's horizons and erased identifiers' fingerprints stay for ever, and apply at whatever position a restore
  *       stops. They also record each finished sweep of expiry. A restored tenant is swept that far, or as far as its last

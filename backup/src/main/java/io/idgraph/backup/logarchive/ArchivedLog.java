@@ -4,6 +4,8 @@ import io.idgraph.backup.archive.Archive;
 import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.backup.archive.ArchivedExtent;
 import io.idgraph.backup.archive.ArchivedExtent.Ends;
+import io.idgraph.backup.archive.FolderHistories;
+import io.idgraph.backup.archive.HistoryMark;
 import io.idgraph.backup.archive.LogExtent;
 import io.idgraph.backup.snapshot.Patience;
 import io.idgraph.backup.snapshot.SnapshotManifest;
@@ -16,6 +18,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.Sweep;
 import io.idgraph.wire.ByteWriter;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some tenants' archived logs since their snapshots. An object holds all the tenants of a shard, so each is fetched once,
@@ -44,14 +48,25 @@ public final class ArchivedLog {
     private static final int FETCHES_AT_ONCE = 8;
 
     /** Where a snapshot ends, and when it was begun. */
-    public record Start(long lineage, long position, long digest, long millis, LogExtent logBefore) {
+    public record Start(
+            long lineage,
+            long position,
+            long digest,
+            long millis,
+            LogExtent logBefore,
+            @Nullable HistoryMark mark) {
+        public static Start atBirth(long lineage) {
+            return new Start(lineage, 0, 0, 0, LogExtent.UNKNOWN, null);
+        }
+
         public static Start of(SnapshotManifest snapshot) {
             return new Start(
                     snapshot.lineage().id(),
                     snapshot.position(),
                     snapshot.head().digest(),
                     snapshot.id().begunMillis(),
-                    snapshot.logBefore());
+                    snapshot.logBefore(),
+                    snapshot.mark());
         }
     }
 
@@ -69,6 +84,7 @@ public final class ArchivedLog {
     private final Patience patience;
     private final Archive archive;
     private final Spool spool;
+    private final FolderHistories histories;
     /** By lineage. */
     private final SortedMap<Long, Gatherer> tenants = new TreeMap<>();
 
@@ -77,10 +93,12 @@ public final class ArchivedLog {
     private final SortedMap<Integer, LogObjectName> oldestUnlessEmpty = new TreeMap<>();
 
     private Ends recorded = Ends.UNKNOWN;
+    private boolean hasLostExtent;
     private long gatheredBytes;
     private final SortedMap<Integer, Long> listed = new TreeMap<>();
 
-    private ArchivedLog(Loop loop, ScratchFile scratch, Archive archive) {
+    private ArchivedLog(Loop loop, ScratchFile scratch, Archive archive, FolderHistories histories) {
+        this.histories = histories;
         patience = new Patience(loop, PATIENCE_MILLIS);
         spool = new Spool(scratch);
         this.archive = archive;
@@ -88,8 +106,13 @@ public final class ArchivedLog {
 
     /** Takes one start for each lineage. Close the result after use. */
     public static CompletableFuture<ArchivedLog> load(
-            Loop loop, ScratchFile scratch, Archive archive, long cluster, Collection<Start> starts) {
-        var log = new ArchivedLog(loop, scratch, archive);
+            Loop loop,
+            ScratchFile scratch,
+            Archive archive,
+            long cluster,
+            FolderHistories histories,
+            Collection<Start> starts) {
+        var log = new ArchivedLog(loop, scratch, archive, histories);
         starts.forEach(start -> log.tenants.put(start.lineage(), log.new Gatherer(start)));
         return log.readExtent(cluster)
                 .thenCompose(_ -> log.namesSince(cluster, starts))
@@ -109,15 +132,21 @@ public final class ArchivedLog {
     public CompletableFuture<ArchivedRun> runOf(long lineage) {
         Gatherer tenant = Objects.requireNonNull(tenants.get(lineage));
         var start = new Piece.Point(tenant.start.position(), tenant.start.digest());
-        return new RunSearch(start, tenant.pieces).find().thenApply(run -> {
+        return new RunSearch(start, tenant.pieces, !histories.isForked()).find().thenApply(run -> {
             long lastHeardAt = Math.max(tenant.start.millis(), run.millis());
-            return holes.stream()
+            ArchivedRun ended = holes.stream()
                     .filter(hole ->
                             hole.millis() >= lastHeardAt && hole.mayFollow().test(tenant.start))
                     .min(Comparator.comparingLong(Hole::millis))
                     .map(hole -> run.endedBy(hole.cause()))
-                    .orElse(run)
-                    .withRemovalsTo(recorded.removals().getOrDefault(lineage, 0L));
+                    .orElse(run);
+            return ended.with(new Doubts(
+                    recorded.removals().getOrDefault(lineage, 0L),
+                    ended.flaw() != null && (hasLostExtent || histories.endedBeforeThirdLevel())
+                            ? "the log is not whole, and no extent says how far the removals went"
+                            : null,
+                    tenant.doubtAboutHistory(),
+                    !tenant.lastWrites.isEmpty()));
         });
     }
 
@@ -137,6 +166,7 @@ public final class ArchivedLog {
             flaw.ifPresent(cause -> holes.add(
                     new Hole(Long.MAX_VALUE, cause + ", and the newest log objects may be lost too", _ -> true)));
             recorded = flaw.isEmpty() ? reading.join() : Ends.UNKNOWN;
+            hasLostExtent = flaw.isPresent();
         });
     }
 
@@ -229,11 +259,14 @@ public final class ArchivedLog {
     }
 
     private void sort(LogObject object, long millis) {
+        FolderHistories.Fit fit = histories.fitOf(object.mark());
         while (object.records().hasMore()) {
             var record = HistoryRecord.read(object.records());
             LogObject.Owner owner = Objects.requireNonNull(object.tenants().get(record.tenant()));
             Gatherer tenant = tenants.get(owner.lineage());
-            if (tenant != null && record.lastPosition() > tenant.start.position()) {
+            if (tenant != null
+                    && record.lastPosition() > tenant.start.position()
+                    && tenant.takes(fit, object.mark(), millis)) {
                 tenant.add(LogEntry.part(record, tenant.start.position(), Long.MAX_VALUE), owner, millis);
             }
         }
@@ -252,9 +285,37 @@ public final class ArchivedLog {
         private Piece.Point last = first;
         private long repairedBefore;
         private long lastMillis;
+        private boolean mayHaveOtherHistory;
+
+        /** By the ID of a history that was not chosen or ruled out, when it last wrote of this tenant. */
+        private final SortedMap<String, Long> lastWrites = new TreeMap<>();
 
         Gatherer(Start start) {
             this.start = start;
+            if (start.position() > 0) {
+                takes(histories.fitOf(start.mark()), start.mark(), start.millis());
+            }
+        }
+
+        boolean takes(FolderHistories.Fit fit, @Nullable HistoryMark mark, long millis) {
+            if (fit == FolderHistories.Fit.DISPUTED) {
+                lastWrites.merge(histories.idOf(Objects.requireNonNull(mark)), millis, Math::max);
+            }
+            mayHaveOtherHistory |= fit == FolderHistories.Fit.UNKNOWN;
+            return fit == FolderHistories.Fit.OWN || fit == FolderHistories.Fit.UNKNOWN;
+        }
+
+        @Nullable
+        String doubtAboutHistory() {
+            if (!lastWrites.isEmpty()) {
+                return lastWrites.entrySet().stream()
+                        .map(last -> last.getKey() + " at " + Instant.ofEpochMilli(last.getValue()))
+                        .collect(Collectors.joining(
+                                " and by ", histories.describe() + ". This tenant was last archived by ", ""));
+            }
+            return mayHaveOtherHistory
+                    ? "unmarked clones have written to its folder, and its events may be theirs"
+                    : null;
         }
 
         void add(HistoryRecord record, LogObject.Owner owner, long millis) {

@@ -3,11 +3,13 @@ package io.idgraph.backup.logarchive;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.history.LogSource;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.rpc.Sweep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The archived records that follow a snapshot without a break. They can be read until their {@link ArchivedLog} is closed. */
@@ -21,14 +23,14 @@ public final class ArchivedRun implements LogSource {
     private final List<Leg> legs;
     private final long highest;
     private final @Nullable String flaw;
-    private final long lastRemoval;
+    private final Doubts doubts;
 
     ArchivedRun(long start, List<Leg> legs, long highest, @Nullable String flaw) {
-        this(start, legs, highest, flaw, 0);
+        this(start, legs, highest, flaw, Doubts.NONE);
     }
 
-    private ArchivedRun(long start, List<Leg> legs, long highest, @Nullable String flaw, long lastRemoval) {
-        this.lastRemoval = lastRemoval;
+    private ArchivedRun(long start, List<Leg> legs, long highest, @Nullable String flaw, Doubts doubts) {
+        this.doubts = doubts;
         this.start = start;
         this.legs = legs;
         this.highest = highest;
@@ -96,16 +98,31 @@ public final class ArchivedRun implements LogSource {
 
     /** Removals are archived beside the log, and so can be ahead of it even if it has no flaw. */
     public boolean mayLackRemovals() {
-        return flaw != null || lastRemoval > end();
+        return flaw != null || doubts.lastRemoval() > end();
     }
 
-    /** @param position that of the tenant's newest removals, by the folder's extent */
-    ArchivedRun withRemovalsTo(long position) {
-        return new ArchivedRun(start, legs, highest, flaw, position);
+    public Doubts doubts() {
+        return doubts;
+    }
+
+    ArchivedRun with(Doubts found) {
+        return new ArchivedRun(start, legs, highest, flaw, found);
+    }
+
+    /** When the last of its entries that has a time was received, or 0. It looks only at the last piece. */
+    public CompletableFuture<Long> lastReceivedAt() {
+        return after(legs.size() < 2 ? start : legs.get(legs.size() - 2).through())
+                .thenApply(records -> records.reversed().stream()
+                        .flatMap(record -> LogEntry.decode(record).reversed().stream())
+                        .flatMap(entry -> Stream.ofNullable(entry.origin()))
+                        .map(Origin::receivedAt)
+                        .filter(millis -> millis != Origin.UNDATED)
+                        .findFirst()
+                        .orElse(0L));
     }
 
     public ArchivedRun endedBy(String damage) {
-        return new ArchivedRun(start, legs, highest, flaw == null ? damage : flaw + "; " + damage, lastRemoval);
+        return new ArchivedRun(start, legs, highest, flaw == null ? damage : flaw + "; " + damage, doubts);
     }
 
     /** The part before an entry that cannot be replayed. */
@@ -114,7 +131,7 @@ public final class ArchivedRun implements LogSource {
         if (position > (kept.isEmpty() ? start : kept.getLast().through())) {
             kept.add(new Leg(legs.get(kept.size()).piece(), position));
         }
-        return new ArchivedRun(start, kept, highest, flaw, lastRemoval).endedBy(reason);
+        return new ArchivedRun(start, kept, highest, flaw, doubts).endedBy(reason);
     }
 
     private int firstLegPast(long position) {

@@ -117,7 +117,7 @@ public record LogObjectName(long cluster, int shard, long millis, long sequence,
     public CompletableFuture<Void> keepNumber(Archive archive, long nowMillis) {
         return archive.put(
                 new LogObjectName(cluster, shard, nowMillis, sequence, nonce).text(),
-                new LogObject(Map.of(), new ByteWriter().reader()).encode());
+                new LogObject(Map.of(), null, new ByteWriter().reader()).encode());
     }
 
     public String lackOfPredecessorIn(Archive archive) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RunSearch {
     private final Piece.Point start;
     private final long highest;
+    private final boolean trustsLeaps;
     /** By their last positions. */
     private final NavigableMap<Long, List<Piece>> unused = new TreeMap<>();
     /** Newest first, each with the position up to which it counts. */
@@ -26,7 +27,9 @@ final class RunSearch {
 
     private @Nullable String flaw;
 
-    RunSearch(Piece.Point start, List<Piece> pieces) {
+    /** @param trustsLeaps false where clones have written, whose leap says nothing against the originals' history */
+    RunSearch(Piece.Point start, List<Piece> pieces, boolean trustsLeaps) {
+        this.trustsLeaps = trustsLeaps;
         this.start = start;
         pieces.forEach(piece -> unused.computeIfAbsent(piece.end().position(), _ -> new ArrayList<>())
                 .add(piece));
@@ -94,7 +97,9 @@ final class RunSearch {
                         path.stream()
                                 .filter(leg -> leg.through() < leg.piece().end().position())
                                 .map(ArchivedRun.Leg::piece))
-                .filter(piece -> flaw == null && CounterJump.eraOf(piece.end().position()) == era)
+                .filter(piece -> flaw == null
+                        && !path.isEmpty()
+                        && (!trustsLeaps || CounterJump.eraOf(piece.end().position()) == era))
                 .toList();
         return Sweep.over(
                 others,

@@ -2,6 +2,7 @@ package io.idgraph.backup.logarchive;
 
 import io.idgraph.backup.archive.Archives;
 import io.idgraph.backup.archive.Fence;
+import io.idgraph.backup.archive.HistoryMark;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ArchiveMarks;
 import io.idgraph.cluster.history.History;
@@ -129,7 +130,7 @@ final class Shipment {
                 .archive()
                 .put(
                         name.text(),
-                        new LogObject(owners, records.reader()).encode(),
+                        new LogObject(owners, HistoryMark.of(context.directory()), records.reader()).encode(),
                         Fence.at(context.directory().level(), this::confirmUnpurged))
                 .thenApply(_ -> sequence + 1);
     }

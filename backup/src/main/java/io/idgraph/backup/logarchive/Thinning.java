@@ -43,6 +43,6 @@ public record Thinning(Archive archive, Set<Long> lineages, Fence fence) {
                 record.writeTo(records);
             }
         }
-        return new LogObject(owners, records.reader());
+        return new LogObject(owners, whole.mark(), records.reader());
     }
 }

@@ -2,6 +2,7 @@ package io.idgraph.backup.recovery;
 
 import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.backup.archive.Archives;
+import io.idgraph.backup.archive.FolderHistories;
 import io.idgraph.backup.archive.OwnFolders;
 import io.idgraph.backup.archive.Registers;
 import io.idgraph.backup.restore.Base;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,9 @@ record ArchiveFindings(
                                 scratch,
                                 folders,
                                 tenant,
+                                cluster -> folders.registers()
+                                        .historiesOf(cluster)
+                                        .choosing(context.directory().backups()::hasHad),
                                 context.directory().level())
                         .run(verdict != null && (verdict.isForked() || verdict.doubt() != null)));
     }
@@ -101,7 +106,13 @@ record ArchiveFindings(
     }
 
     private record Search(
-            Loop loop, Patience patience, ScratchFile scratch, OwnFolders folders, TenantEntry tenant, int level) {
+            Loop loop,
+            Patience patience,
+            ScratchFile scratch,
+            OwnFolders folders,
+            TenantEntry tenant,
+            LongFunction<FolderHistories> histories,
+            int level) {
         CompletableFuture<ArchiveFindings> run(boolean hasGoneBack) {
             List<Registers.Source> sources = folders.sourcesOf(tenant, hasGoneBack);
             return among(sources).thenCompose(found -> {
@@ -117,7 +128,7 @@ record ArchiveFindings(
                                 .allMatch(later -> later.equals(base.folder())
                                         || (folders.isWriting() && later.cluster() == folders.own()));
                 return forkBefore(base)
-                        .thenCompose(doubt -> ArchivedTenant.withLog(loop, scratch, folders.archive(), base, level)
+                        .thenCompose(doubt -> withLog(base)
                                 .thenApply(
                                         loaded -> doubt.map(loaded::doubtedFor).orElse(loaded)))
                         .thenApply(best -> {
@@ -160,14 +171,19 @@ record ArchiveFindings(
             return among(folders.forebearsOf(tenant))
                     .thenCompose(found -> found.snapshot() == null
                             ? CompletableFuture.completedFuture(Optional.empty())
-                            : ArchivedTenant.withLog(loop, scratch, folders.archive(), Base.of(found.snapshot()), level)
-                                    .thenApply(Optional::of));
+                            : withLog(Base.of(found.snapshot())).thenApply(Optional::of));
+        }
+
+        private CompletableFuture<ArchivedTenant> withLog(Base base) {
+            return ArchivedTenant.withLog(
+                    loop, scratch, folders.archive(), base, histories.apply(base.cluster()), level);
         }
 
         private CompletableFuture<SnapshotSearch.Found> among(List<Registers.Source> sources) {
             return SnapshotSearch.loadableAmong(
                     folders.archive(),
                     patience,
+                    histories,
                     sources.stream().map(Registers.Source::folder).toList(),
                     Long.MAX_VALUE,
                     Editions.at(level));

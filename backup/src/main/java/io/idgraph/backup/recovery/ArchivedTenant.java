@@ -1,8 +1,10 @@
 package io.idgraph.backup.recovery;
 
 import io.idgraph.backup.archive.Archive;
+import io.idgraph.backup.archive.FolderHistories;
 import io.idgraph.backup.logarchive.ArchivedLog;
 import io.idgraph.backup.logarchive.ArchivedRun;
+import io.idgraph.backup.logarchive.Doubts;
 import io.idgraph.backup.replay.LaterLog;
 import io.idgraph.backup.restore.Base;
 import io.idgraph.cluster.api.Editions;
@@ -12,6 +14,7 @@ import io.idgraph.cluster.state.CounterJump;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.platform.Loop;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +38,12 @@ record ArchivedTenant(
 
     /** The log ends where a cluster of this level can follow it no further. */
     static CompletableFuture<ArchivedTenant> withLog(
-            Loop loop, ScratchFile scratch, Archive archive, Base base, int level) {
-        return ArchivedLog.load(loop, scratch, archive, base.cluster(), List.of(base.start()))
+            Loop loop, ScratchFile scratch, Archive archive, Base base, FolderHistories histories, int level) {
+        return ArchivedLog.load(loop, scratch, archive, base.cluster(), histories, List.of(base.start()))
                 .thenCompose(log -> log.runOf(base.lineage().id())
+                        .thenApply(run -> run.doubts().otherHistory() == null
+                                ? run
+                                : run.endedBy(run.doubts().otherHistory()))
                         .thenCompose(run ->
                                 new ArchivedTenant(archive, base, log, run, null).within(Editions.at(level), loop)));
     }
@@ -84,6 +90,13 @@ record ArchivedTenant(
 
     ArchivedTenant doubtedFor(String reason) {
         return new ArchivedTenant(archive, base, log, run.endedBy(reason), later);
+    }
+
+    /** Why it may lack erasures that the folder's removals do not show to be lost. */
+    Optional<String> doubtAboutErasures() {
+        Doubts doubts = run.doubts();
+        return Optional.ofNullable(
+                doubts.needsChoice() ? "two histories have written its removals" : doubts.lostRemovals());
     }
 
     void close() {

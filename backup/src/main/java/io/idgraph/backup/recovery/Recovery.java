@@ -5,6 +5,7 @@ import io.idgraph.backup.archive.Archives;
 import io.idgraph.backup.archive.Eras;
 import io.idgraph.backup.recovery.RecoveryMessages.CopyRecords;
 import io.idgraph.backup.replay.LaterBars;
+import io.idgraph.backup.replay.LostErasures;
 import io.idgraph.backup.replay.Replay;
 import io.idgraph.backup.snapshot.NewEras;
 import io.idgraph.backup.snapshot.Patience;
@@ -13,7 +14,6 @@ import io.idgraph.backup.snapshot.SnapshotManifest;
 import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.RecoveryRequest;
-import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.LogSource;
 import io.idgraph.cluster.history.ScratchFile;
@@ -60,6 +60,7 @@ final class Recovery {
     private final Replay replay;
     private @Nullable ArchiveFindings findings;
     private @Nullable TenantEntry standIn;
+    private @Nullable Long resendErasuresFromMillis;
     private long reached;
     private long end;
 
@@ -80,7 +81,7 @@ final class Recovery {
     }
 
     RecoveryProgress progress() {
-        return new RecoveryProgress(false, reached, end, null);
+        return new RecoveryProgress(false, reached, end, null, null);
     }
 
     /** @param earlier the outcome of an equal request just now, of which this may be a repeat */
@@ -115,11 +116,9 @@ final class Recovery {
     private CompletableFuture<RecoveryProgress> discard(Remains found) {
         Policy known = policyOf(found);
         return remainingBars()
-                .flawAfter(null, null)
+                .flawAfter(null, null, null)
                 .thenCompose(flaw -> {
-                    if (flaw.isPresent() && !request.acceptsLostErasures()) {
-                        throw new ServiceException(Failure.CONFLICT, flaw.get() + RestoreRequest.LOST_ERASURES_CONSENT);
-                    }
+                    flaw.ifPresent(sign -> LostErasures.requireConsent(request.acceptsLostErasures(), sign));
                     return survey(true);
                 })
                 .thenCompose(remains -> {
@@ -173,6 +172,7 @@ final class Recovery {
                     end = prefix.end();
                     return remainingBars()
                             .requireThrough(plan.isWhole() ? 0 : archived().lastErasureOfLaterLevel())
+                            .thenCompose(_ -> noteWhenToResend(prefix, plan.remains()))
                             .thenCompose(_ -> freeIfAsked(plan.remains()))
                             .thenCompose(_ -> build(prefix, plan.remains()))
                             .thenCompose(made -> open(
@@ -184,6 +184,15 @@ final class Recovery {
                                             ? CompletableFuture.completedFuture(LaterBars.NONE)
                                             : laterBars(made, prefix, plan.remains())));
                 });
+    }
+
+    /** The archive ends some seconds before the positions that a home has lost. */
+    private CompletableFuture<Void> noteWhenToResend(Prefix prefix, Remains remains) {
+        ArchivedTenant best = archived().best();
+        return best == null || !remainingBars().mayHomeLackSome(prefix, remains.home())
+                ? CompletableFuture.completedFuture(null)
+                : LostErasures.resendFrom(best.base().start().millis(), best.run())
+                        .thenAccept(millis -> resendErasuresFromMillis = millis);
     }
 
     /** A tenant whose shards lack nothing comes back also while the archive is down. */
@@ -203,7 +212,10 @@ final class Recovery {
                 .thenCompose(plan -> plan.prefix() == null || !needsLaterBars(plan)
                         ? CompletableFuture.completedFuture(plan)
                         : remainingBars()
-                                .flawAfter(plan.prefix(), remains.home())
+                                .flawAfter(
+                                        plan.prefix(),
+                                        remains.home(),
+                                        archived().best())
                                 .thenApply(plan::withLostRemovals));
     }
 
@@ -323,7 +335,12 @@ final class Recovery {
                                 made, tenant.id(), last.policy().partitions(), keepsOld, context.deadline()))
                         .thenApply(_ -> {
                             TenantEntry kept = context.directory().cachedTenant(tenant.id());
-                            return new RecoveryProgress(true, last.position(), end, kept == null ? null : kept.name());
+                            return new RecoveryProgress(
+                                    true,
+                                    last.position(),
+                                    end,
+                                    kept == null ? null : kept.name(),
+                                    resendErasuresFromMillis);
                         }));
     }
 

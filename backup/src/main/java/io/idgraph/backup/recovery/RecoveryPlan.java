@@ -1,7 +1,7 @@
 package io.idgraph.backup.recovery;
 
+import io.idgraph.backup.replay.LostErasures;
 import io.idgraph.cluster.api.RecoveryRequest;
-import io.idgraph.cluster.api.RestoreRequest;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
@@ -189,19 +189,15 @@ record RecoveryPlan(
                             + ". Restore a backup; or save what is left with export --remains, "
                             + "and start it empty with --discard");
         }
-        if (lostErasures != null ? !request.acceptsLostErasures() : !isWhole() && !request.acceptsLoss()) {
-            throw new ServiceException(
-                    Failure.CONFLICT,
-                    "the tenant can come back up to position " + prefix.rank()
-                            + (prefix.rank() < furthest
-                                    ? ", but had reached " + furthest
-                                    : doubt == null ? "" : ", but " + doubt)
-                            + (renumbers() ? "; its log is from before 0.5.0, so every profile gets a new ID" : "")
-                            + remarks
-                            + (lostErasures == null
-                                    ? CONSENT
-                                    : "; " + lostErasures + RestoreRequest.LOST_ERASURES_CONSENT)
-                            + ". The old records are then kept");
+        String loss = "the tenant can come back up to position " + prefix.rank()
+                + (prefix.rank() < furthest ? ", but had reached " + furthest : doubt == null ? "" : ", but " + doubt)
+                + (renumbers() ? "; its log is from before 0.5.0, so every profile gets a new ID" : "")
+                + remarks;
+        if (lostErasures != null) {
+            LostErasures.requireConsent(
+                    request.acceptsLostErasures(), loss + ". The old records would be kept, but " + lostErasures);
+        } else if (!isWhole() && !request.acceptsLoss()) {
+            throw new ServiceException(Failure.CONFLICT, loss + CONSENT + ". The old records are then kept");
         }
         return prefix;
     }

@@ -14,6 +14,7 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.BarsPage;
 import io.idgraph.cluster.state.CounterJump;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.graph.state.Tombstones;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 record RemainingBars(LeaderContext context, Patience patience, Archives archives, TenantEntry tenant) {
     /** Why some cannot be applied. */
-    CompletableFuture<Optional<String>> flawAfter(@Nullable Prefix kept, @Nullable HomeRemains home) {
+    CompletableFuture<Optional<String>> flawAfter(
+            @Nullable Prefix kept, @Nullable HomeRemains home, @Nullable ArchivedTenant archived) {
         long after = keptOf(kept, home);
         long known = home == null || verdict().isForked() ? after : Math.max(after, home.certainPosition());
         List<String> flaws = new ArrayList<>();
@@ -47,6 +49,14 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                     .filter(former -> former.sources().isEmpty())
                     .forEach(former -> flaws.add((former.holdsPurges() ? "the log in " : "") + "the former archive "
                             + former.url() + " is read only if you run idgraph backup set with it first"));
+        }
+        if (kept != null && mayHomeLackSome(kept, home)) {
+            if (archived != null) {
+                archived.doubtAboutErasures().ifPresent(flaws::add);
+            } else if (!archives.setting().hasArchive()
+                    && Feature.LOST_ERASURES_CONSENT.isOnAt(context.directory().level())) {
+                flaws.add("its home has gone back, and there is no archive");
+            }
         }
         return patience.with(this::presentFolders)
                 .thenCompose(folders -> Sweep.over(
@@ -61,6 +71,16 @@ record RemainingBars(LeaderContext context, Patience patience, Archives archives
                         : completedFuture(Optional.<String>empty()))
                 .thenApply(ofFork ->
                         ofFork.or(() -> flaws.stream().findFirst()).map("erased people may come back, since "::concat));
+    }
+
+    /** Whether the tenant had positions that its home no longer has. */
+    boolean mayHomeLackSome(Prefix kept, @Nullable HomeRemains home) {
+        Verdict verdict = verdict();
+        return home == null
+                || verdict.isForked()
+                || verdict.doubt() != null
+                || Math.max(home.asGivenOut(verdict.furthest()), kept instanceof Prefix.OfArchive ? kept.end() : 0)
+                        > home.certainPosition();
     }
 
     /** Fails unless the archive's removals have all erasures up to this position, which the log cannot give at this level. */

@@ -1,6 +1,5 @@
 package io.idgraph.backup.restore;
 
-import io.idgraph.backup.archive.LogExtent;
 import io.idgraph.backup.archive.Registers;
 import io.idgraph.backup.archive.TenantFolder;
 import io.idgraph.backup.logarchive.ArchivedLog;
@@ -51,8 +50,6 @@ public record Base(
     }
 
     public ArchivedLog.Start start() {
-        return snapshot == null
-                ? new ArchivedLog.Start(lineage.id(), 0, 0, 0, LogExtent.UNKNOWN)
-                : ArchivedLog.Start.of(snapshot);
+        return snapshot == null ? ArchivedLog.Start.atBirth(lineage.id()) : ArchivedLog.Start.of(snapshot);
     }
 }

@@ -14,6 +14,7 @@ import io.idgraph.cluster.state.BarsPage;
 import io.idgraph.graph.state.Tombstones;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,7 +42,10 @@ record LatestRemovals(
             return noteLossPast(run, origin).thenApply(_ -> List.of());
         }
         return patience.with(archived()::completeThrough).thenCompose(complete -> {
-            long after = Math.max(position, complete);
+            // Clones' removals can make the chain look complete past those of the originals.
+            boolean isForked =
+                    origin.search().registers().historiesOf(latest.cluster()).isForked();
+            long after = isForked ? position : Math.max(position, complete);
             return isUnbroken ? noteLossPast(run, origin).thenCompose(_ -> along(run, after)) : alongOwnLog(after);
         });
     }
@@ -53,6 +57,7 @@ record LatestRemovals(
 
     /** The archive may have lost the end of the removals. A run in an earlier folder says nothing of them. */
     private CompletableFuture<Void> noteLossPast(ArchivedRun run, Origin from) {
+        Optional.ofNullable(run.doubts().lostRemovals()).ifPresent(onLoss);
         return run.mayLackRemovals()
                         || !from.base().folder().equals(origin.latest().folder())
                 ? patience.with(() -> archived().lostEndAfter(run.end())).thenAccept(loss -> loss.ifPresent(onLoss))

@@ -62,8 +62,9 @@ record Origin(
             List<TenantFolder> folders =
                     line.stream().map(Registers.Source::folder).toList();
             return (passesDamage
-                            ? SnapshotSearch.loadableAmong(archive, patience, folders, position, edition)
-                            : SnapshotSearch.newestAmong(archive, patience, folders, position))
+                            ? SnapshotSearch.loadableAmong(
+                                    archive, patience, registers::historiesOf, folders, position, edition)
+                            : SnapshotSearch.newestAmong(archive, patience, registers::historiesOf, folders, position))
                     .thenApply(found -> {
                         Base base = Optional.ofNullable(found.snapshot())
                                 .map(Base::of)
@@ -105,6 +106,7 @@ record Origin(
                         tools.scratch(),
                         search.archive(),
                         base.cluster(),
+                        search.registers().historiesOf(base.cluster()),
                         List.of(base.start()))
                 .thenCompose(
                         log -> log.runOf(base.lineage().id()).thenCompose(work).whenComplete((_, _) -> log.close()));

@@ -4,6 +4,7 @@ import io.idgraph.backup.archive.Archive;
 import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.backup.archive.ArchivedKeys;
 import io.idgraph.backup.archive.Archives;
+import io.idgraph.backup.archive.FolderHistories;
 import io.idgraph.backup.archive.Fork;
 import io.idgraph.backup.archive.Registers;
 import io.idgraph.backup.archive.TenantFolder;
@@ -109,7 +110,7 @@ final class RestoreJob {
                 .thenCompose(registers -> findOrigins(registers)
                         .thenRun(() -> requireConsent(registers))
                         .thenRun(() -> onNames.accept(List.copyOf(tenants.keySet())))
-                        .thenCompose(_ -> readLogs())
+                        .thenCompose(_ -> readLogs(registers))
                         .thenCompose(_ -> latestCluster().isEmpty()
                                 ? build()
                                 : buildWithKeys(registers, latestCluster().getAsLong())));
@@ -277,16 +278,7 @@ final class RestoreJob {
         for (TenantRestore tenant : tenants.values()) {
             requireRevocations(registers, tenant.origin().latest().cluster(), tenant.keys());
         }
-        for (TenantRestore tenant : tenants.values()) {
-            long cluster = tenant.origin().latest().cluster();
-            if (!request.keepsKeys() && !request.acceptsLoss() && tenant.wentOnElsewhere()) {
-                throw new ServiceException(
-                        Failure.CONFLICT,
-                        "cluster " + ArchivePaths.number(cluster)
-                                + ", or one restored from it, went on without this archive, which lacks its later"
-                                + " events and erasures. Add --yes, and send those again");
-            }
-        }
+        tenants.values().forEach(TenantRestore::requireArchiveInUse);
     }
 
     private void requireRevocations(Registers registers, long cluster, List<KeyEntry> keys) {
@@ -317,7 +309,7 @@ final class RestoreJob {
     }
 
     /** Each cluster's is read once, for all its tenants. */
-    private CompletableFuture<Void> readLogs() {
+    private CompletableFuture<Void> readLogs(Registers registers) {
         Map<Long, List<TenantRestore>> byCluster = tenants.values().stream()
                 .filter(tenant -> tenant.origin().hasLog())
                 .collect(Collectors.groupingBy(
@@ -328,14 +320,17 @@ final class RestoreJob {
                                 .toList(),
                         READS_AT_ONCE,
                         lone -> noting(lone.name(), () -> lone.follow(null)))
-                .thenCompose(_ ->
-                        Sweep.over(byCluster.entrySet(), 1, cluster -> readLog(cluster.getKey(), cluster.getValue())));
+                .thenCompose(_ -> Sweep.over(
+                        byCluster.entrySet(),
+                        1,
+                        cluster -> readLog(
+                                cluster.getKey(), registers.historiesOf(cluster.getKey()), cluster.getValue())));
     }
 
-    private CompletableFuture<Void> readLog(long cluster, List<TenantRestore> ofCluster) {
+    private CompletableFuture<Void> readLog(long cluster, FolderHistories histories, List<TenantRestore> ofCluster) {
         List<ArchivedLog.Start> starts =
                 ofCluster.stream().map(tenant -> tenant.origin().base().start()).toList();
-        return ArchivedLog.load(context.loop(), tools.scratch(), archive, cluster, starts)
+        return ArchivedLog.load(context.loop(), tools.scratch(), archive, cluster, histories, starts)
                 .thenCompose(log -> {
                     logs.put(cluster, log);
                     return Sweep.over(

@@ -1,10 +1,12 @@
 package io.idgraph.backup.restore;
 
+import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.backup.archive.ArchivedBars;
 import io.idgraph.backup.archive.Registers;
 import io.idgraph.backup.logarchive.ArchivedRun;
 import io.idgraph.backup.replay.LaterBars;
 import io.idgraph.backup.replay.LaterLog;
+import io.idgraph.backup.replay.LostErasures;
 import io.idgraph.backup.replay.Replay;
 import io.idgraph.backup.replay.Witness;
 import io.idgraph.backup.snapshot.Patience;
@@ -74,6 +76,7 @@ final class TenantRestore {
     /** The position that was asked for, or else the last that a cluster of this level can reach. */
     private long to;
 
+    private boolean hasLostErasures;
     private boolean isBuilding;
     private boolean isGivenUp;
 
@@ -141,12 +144,16 @@ final class TenantRestore {
                         .toList();
     }
 
-    /** Whether the source may have events that are wanted, or erasures, of which neither the archive nor this cluster knows. */
-    boolean wentOnElsewhere() {
+    /** The source may have gone on, with erasures of which neither the archive nor this cluster knows. */
+    void requireArchiveInUse() {
         Registers registers = origin.search().registers();
         boolean wantsPresent = request.to() == RestoreRequest.END && !isCopy();
-        return (wantsPresent && registers.wasLeft(origin.latest().cluster()))
-                || (!hasSourceItself && registers.wasLeft(origin.lastCluster()));
+        if ((wantsPresent && registers.wasLeft(origin.latest().cluster()))
+                || (!hasSourceItself && registers.wasLeft(origin.lastCluster()))) {
+            acceptLostErasures(
+                    "cluster " + ArchivePaths.number(origin.latest().cluster())
+                            + ", or one restored from it, went on without this archive, which lacks its later events and erasures");
+        }
     }
 
     boolean isBuilding() {
@@ -177,6 +184,13 @@ final class TenantRestore {
     }
 
     private CompletableFuture<Void> requireConsent(@Nullable ArchivedRun run) {
+        if (run != null && run.doubts().otherHistory() != null) {
+            if (run.doubts().needsChoice()) {
+                throw new ServiceException(
+                        Failure.CONFLICT, run.doubts().otherHistory() + "; choose one with --cluster");
+            }
+            losses.add(run.doubts().otherHistory() + "; --yes takes the history that went furthest");
+        }
         long end = run == null ? base.position() : run.end();
         if (end == 0) {
             throw Origin.noSnapshotBefore(origin.oldest());
@@ -255,14 +269,16 @@ final class TenantRestore {
                         builds.stream().skip(1).forEach(StandInBuild::giveUp);
                     }
                 })
-                .thenApply(_ -> new RestoreProgress.Result(
+                .thenCompose(_ -> resendErasuresFrom())
+                .thenApply(resendFrom -> new RestoreProgress.Result(
                         name,
                         RestoreProgress.Status.RESTORED,
                         build.reached(),
                         keys().size(),
                         !origin.hasLog(),
                         null,
-                        List.copyOf(losses)));
+                        List.copyOf(losses),
+                        resendFrom));
     }
 
     void giveUp() {
@@ -299,8 +315,7 @@ final class TenantRestore {
                     acceptLostErasures("its last erasures could not be worked out from its log: " + cause.getMessage());
                     return null;
                 })
-                .thenRun(() ->
-                        lost.forEach(why -> acceptLostErasures(why + ", so those whom they erased would come back")));
+                .thenRun(() -> lost.forEach(why -> acceptLostErasures(why + ", so erased people may come back")));
     }
 
     private CompletableFuture<Void> addArchivedWitness(long era) {
@@ -347,11 +362,21 @@ final class TenantRestore {
     }
 
     private void acceptLostErasures(String loss) {
-        if (!request.acceptsLostErasures()) {
-            String others = losses.stream().map(other -> other + ". Also, ").collect(Collectors.joining());
-            throw new ServiceException(Failure.CONFLICT, others + loss + RestoreRequest.LOST_ERASURES_CONSENT);
-        }
+        String others = losses.stream().map(other -> other + ". Also, ").collect(Collectors.joining());
+        LostErasures.requireConsent(request.acceptsLostErasures(), others + loss);
         losses.add(loss);
+        hasLostErasures = true;
+    }
+
+    /** Null if the source lives on here, and has given all its erasures. */
+    private CompletableFuture<@Nullable Long> resendErasuresFrom() {
+        if (hasSourceItself && !hasLostErasures) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long snapshotMillis = base.start().millis();
+        return log == null || (hasLostErasures && to < log.end())
+                ? CompletableFuture.completedFuture(LostErasures.resendFrom(snapshotMillis))
+                : LostErasures.resendFrom(snapshotMillis, log).thenApply(millis -> millis);
     }
 
     private CompletableFuture<Void> finish(TenantEntry made, long era, Supplier<CompletableFuture<?>> beforeOpening) {

@@ -97,6 +97,15 @@ final class ArchiveMaintenance {
         return register.await(deadline);
     }
 
+    /** They count only in a folder that has a register, and only if no clones' removals can hide them. */
+    CompletableFuture<Boolean> awaitErasures(int id, long position) {
+        TenantEntry tenant = context.directory().cachedTenant(id);
+        if (tenant == null || register.hasClones()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return bars.await(tenant, position).thenApply(isSaved -> isSaved && register.hasSaved());
+    }
+
     String whyNoRegister() {
         return register.obstacle();
     }

@@ -57,7 +57,9 @@ final class ArchiveSetup {
             long keep =
                     keepMillis.orElse(old.hasArchive() && old.keepMillis() > 0 ? old.keepMillis() : USUAL_KEEP_MILLIS);
             Archive archive = context.archives().open(url);
-            var claimed = requireNoOtherHistory(archive, old).thenCompose(_ -> clusterAt(archive, old, abandons));
+            var claimed = requireNoOtherHistory(archive, old)
+                    .thenCompose(_ -> requireAwaited(url, old))
+                    .thenCompose(_ -> clusterAt(archive, old, abandons));
             return inTime(url, claimed, deadline).thenCompose(cluster -> {
                 var setting = new BackupSetting(url, keep, cluster);
                 return change(old, setting, abandons, call, deadline).thenCompose(isSet -> {
@@ -110,6 +112,24 @@ final class ArchiveSetup {
                                 + " instead, restore the copies again, and set this archive first");
             }
         });
+    }
+
+    /** A mistyped URL must not pass for the consent to do without the erasures since the copies. */
+    private CompletableFuture<Void> requireAwaited(String url, BackupSetting old) {
+        if (!context.catalog().awaitsSetting() || context.catalog().tenants().isEmpty()) {
+            return completedFuture(null);
+        }
+        // Its folder would come after all that are there.
+        return needsCensus(old, new BackupSetting(url, USUAL_KEEP_MILLIS, Long.MAX_VALUE))
+                .thenAccept(isAwaited -> {
+                    if (!isAwaited) {
+                        throw new ServiceException(
+                                Failure.CONFLICT,
+                                "the archive " + url
+                                        + " has nothing of this cluster from before its restore. Check the URL. If"
+                                        + " there was no archive, run idgraph backup off first, and send the erasures since the copies again");
+                    }
+                });
     }
 
     private static boolean wasRead(BackupSetting old, String url) {

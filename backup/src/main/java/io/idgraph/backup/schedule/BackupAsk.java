@@ -5,5 +5,6 @@ enum BackupAsk {
     STATUS,
     AWAIT_REGISTER,
     SNAPSHOT,
-    VERIFY
+    VERIFY,
+    AWAIT_ERASURES
 }

@@ -117,6 +117,9 @@ final class BackupLeader {
                                 ? completedFuture(false)
                                 : duty.awaitRegister(context.loop().millis() + REGISTER_WAIT_MILLIS))
                         .thenApply(out::bool);
+            case AWAIT_ERASURES ->
+                (duty == null ? completedFuture(false) : duty.awaitErasures(in.smallVarint(), in.varint()))
+                        .thenApply(out::bool);
             case SNAPSHOT ->
                 snapshot(in.string(), in.optional(ByteReader::string), in.optional(ByteReader::string))
                         .thenApply(progress -> progress.writeTo(out));

@@ -6,6 +6,8 @@ import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.BackupStatus;
 import io.idgraph.cluster.api.JobProgress;
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.Feature;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
@@ -22,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class BackupRequests implements BackupService {
     private static final long CALL_MILLIS = 6_500;
     private static final long KEYS_MILLIS = 2_500;
+    private static final long ERASURES_MILLIS = BarKeeper.WAIT_MILLIS + 250;
 
-    /** Kept back from a request's time, so that a revocation is answered whatever the archive does. */
+    /** Kept back from a request's time, so that a revocation or an erasure is answered whatever the archive does. */
     private static final long ANSWER_MILLIS = 150;
 
     private final BackupContext context;
@@ -66,12 +69,25 @@ final class BackupRequests implements BackupService {
 
     @Override
     public CompletableFuture<Optional<Boolean>> areKeysArchived(TimeLimit limit) {
+        return isArchived(request(BackupAsk.AWAIT_REGISTER), KEYS_MILLIS, limit);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Boolean>> areErasuresArchived(
+            TenantEntry tenant, long position, TimeLimit limit) {
+        return isArchived(
+                request(BackupAsk.AWAIT_ERASURES).varint(tenant.id()).varint(position),
+                Feature.ARCHIVED_ERASURES.isOnAt(context.directory().level()) ? ERASURES_MILLIS : 0,
+                limit);
+    }
+
+    private CompletableFuture<Optional<Boolean>> isArchived(ByteWriter question, long millisMax, TimeLimit limit) {
         BackupSetting setting = context.catalog().setting();
-        long millis = Math.min(limit.millisLeft() - ANSWER_MILLIS, KEYS_MILLIS);
+        long millis = Math.min(Math.min(limit.millisLeft(), limit.millisAwaited()) - ANSWER_MILLIS, millisMax);
         if (!setting.writes() || millis <= 0) {
             return completedFuture(setting.hasArchive() ? Optional.of(false) : Optional.empty());
         }
-        return ask(request(BackupAsk.AWAIT_REGISTER), context.loop().millis() + millis)
+        return ask(question, context.loop().millis() + millis)
                 .thenApply(ByteReader::bool)
                 .exceptionally(Futures.fallingBackTo(() -> false))
                 .thenApply(Optional::of);

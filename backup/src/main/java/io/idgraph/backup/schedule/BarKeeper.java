@@ -17,11 +17,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Archives each tenant's horizons and floors when a survey shows that they have changed. What fails waits for the next survey. */
+/** Archives each tenant's horizons and floors when a survey shows that they have changed, or an answer waits for them. What fails waits for the next survey. */
 final class BarKeeper {
+    static final long WAIT_MILLIS = 1_000;
+
     private static final int TENANTS_AT_ONCE = 16;
 
     private final BackupContext context;
@@ -33,7 +36,15 @@ final class BarKeeper {
     /** By lineage, the position of the newest object. */
     private final Map<Long, Long> ends = new HashMap<>();
 
+    /** By lineage, how far the next of the saves below must go. */
+    private final Map<Long, Long> wanted = new HashMap<>();
+
+    /** By lineage, the saves that erasures' answers wait for. */
+    private final Map<Long, Awaited> awaited = new HashMap<>();
+
     private boolean isBusy;
+
+    private record Awaited(long through, long deadline, CompletableFuture<Boolean> isSaved) {}
 
     BarKeeper(BackupContext context, Archives.Destination destination) {
         this.context = context;
@@ -73,6 +84,39 @@ final class BarKeeper {
                         TENANTS_AT_ONCE,
                         one -> save(one.getKey(), one.getValue()).exceptionally(_ -> null)),
                 (_, _) -> isBusy = false);
+    }
+
+    /**
+     * Whether the archive gets the changes up to a position soon. Erasures that come during a save share the next, and once
+     * that is overdue none waits.
+     */
+    CompletableFuture<Boolean> await(TenantEntry tenant, long position) {
+        long lineage = tenant.lineage().id();
+        if (saved.getOrDefault(lineage, 0L) >= position) {
+            return completedFuture(true);
+        }
+        Awaited running = awaited.get(lineage);
+        if (running == null && awaited.size() == TENANTS_AT_ONCE) {
+            return completedFuture(false);
+        }
+        wanted.merge(lineage, position, Math::max);
+        Awaited save = running != null ? running : saveWanted(tenant);
+        return Waits.until(context.loop(), save.deadline(), save.isSaved())
+                .thenCompose(isSaved -> isSaved.orElse(false) && save.through() < position
+                        ? await(tenant, position)
+                        : completedFuture(isSaved.orElse(false)));
+    }
+
+    private Awaited saveWanted(TenantEntry tenant) {
+        long lineage = tenant.lineage().id();
+        long through = Objects.requireNonNull(wanted.remove(lineage));
+        var begun = new Awaited(through, context.loop().millis() + WAIT_MILLIS, new CompletableFuture<>());
+        awaited.put(lineage, begun);
+        Futures.whenDone(save(tenant, through), (_, failure) -> {
+            awaited.remove(lineage);
+            begun.isSaved().complete(failure == null);
+        });
+        return begun;
     }
 
     /** Completes once the archive has every change up to a position that the home has reached. */

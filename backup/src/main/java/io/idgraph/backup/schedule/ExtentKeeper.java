@@ -11,7 +11,6 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Sweep;
 import java.time.Duration;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -69,9 +68,8 @@ final class ExtentKeeper {
             long before = known.unprunedFromMillis() == Ends.UNKNOWN.unprunedFromMillis()
                     ? (surveyed.total() == 0 ? 0 : retention.nowMillis())
                     : known.unprunedFromMillis();
-            SortedMap<Long, Long> raised = new TreeMap<>(known.removals());
-            removals.forEach((lineage, position) -> raised.merge(lineage, position, Math::max));
-            var next = new Ends(known.log().raisedTo(surveyed), Math.max(before, bound), raised);
+            Ends next = new Ends(known.log(), before, known.removals())
+                    .raisedTo(new Ends(surveyed, bound, new TreeMap<>(removals)));
             unprunedFromMillis = next.unprunedFromMillis();
             return isMarked && next.equals(known) ? completedFuture(null) : replaceWith(next);
         });

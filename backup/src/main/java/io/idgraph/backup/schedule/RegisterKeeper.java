@@ -68,6 +68,10 @@ final class RegisterKeeper {
         return !copies.isEmpty();
     }
 
+    boolean hasClones() {
+        return hasClones;
+    }
+
     /** Why a wait has ended in vain. */
     String obstacle() {
         return lastFailure != null ? lastFailure : "the archive " + archive.url() + " did not answer in time";

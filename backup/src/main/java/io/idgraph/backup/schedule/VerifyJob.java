@@ -6,6 +6,7 @@ import io.idgraph.backup.archive.Archive;
 import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.backup.archive.ArchivedBars;
 import io.idgraph.backup.archive.ArchivedExtent;
+import io.idgraph.backup.archive.FolderHistories;
 import io.idgraph.backup.archive.Register;
 import io.idgraph.backup.archive.Registers;
 import io.idgraph.backup.logarchive.ArchivedLog;
@@ -196,7 +197,13 @@ final class VerifyJob {
         private CompletableFuture<Void> followLogs() {
             return starts.isEmpty()
                     ? completedFuture(null)
-                    : ArchivedLog.load(context.loop(), context.scratch(), archive, cluster, starts.values())
+                    : ArchivedLog.load(
+                                    context.loop(),
+                                    context.scratch(),
+                                    archive,
+                                    cluster,
+                                    FolderHistories.ANY,
+                                    starts.values())
                             .thenCompose(log -> Sweep.over(
                                             starts.keySet(),
                                             tenant -> log.runOf(tenant.lineage().id())

@@ -2,6 +2,7 @@ package io.idgraph.backup.snapshot;
 
 import io.idgraph.backup.archive.Archive;
 import io.idgraph.backup.archive.ArchivePaths;
+import io.idgraph.backup.archive.HistoryMark;
 import io.idgraph.backup.archive.LogExtent;
 import io.idgraph.cluster.api.SavedSnapshot;
 import io.idgraph.cluster.api.SnapshotId;
@@ -11,12 +12,14 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists a snapshot's parts. It is written last, so a snapshot that has one is whole.
  *
  * @param slices one for each shard of the head's placement, in that order
  * @param followsAnother whether the folder is known to have had an earlier one. Since the second cluster level
+ * @param mark null before the fourth level
  */
 public record SnapshotManifest(
         SnapshotId id,
@@ -27,7 +30,8 @@ public record SnapshotManifest(
         SnapshotPart home,
         List<SnapshotPart> slices,
         LogExtent logBefore,
-        boolean followsAnother) {
+        boolean followsAnother,
+        @Nullable HistoryMark mark) {
 
     /** Also stands for the formats of the records and the home, which are those of a shard's checkpoint. */
     private static final int FORMAT = 5;
@@ -47,7 +51,8 @@ public record SnapshotManifest(
                 SnapshotPart.read(in),
                 in.list(SnapshotPart::read),
                 LogExtent.read(in),
-                in.hasMore() && in.bool());
+                in.hasMore() && in.bool(),
+                in.hasMore() ? HistoryMark.read(in) : null);
     }
 
     /** Nothing may follow it. */
@@ -57,6 +62,9 @@ public record SnapshotManifest(
                 .add(home::writeTo)
                 .list(slices, SnapshotPart::writeTo)
                 .add(logBefore::writeTo);
+        if (mark != null) {
+            return mark.writeTo(out.bool(followsAnother));
+        }
         return followsAnother ? out.bool(true) : out;
     }
 

@@ -3,6 +3,7 @@ package io.idgraph.backup.snapshot;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.backup.archive.Archive;
+import io.idgraph.backup.archive.FolderHistories;
 import io.idgraph.backup.archive.TenantFolder;
 import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.api.SavedSnapshot;
@@ -12,9 +13,10 @@ import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a tenant's newest sound snapshot at or before a position, in folders that are given latest first. */
+/** Finds a tenant's newest sound snapshot at or before a position, in folders that are given latest first. It takes none that is known to be of a history which is not wanted. */
 public final class SnapshotSearch {
     private static final int READS_AT_ONCE = 2;
 
@@ -35,36 +37,42 @@ public final class SnapshotSearch {
 
     private final Archive archive;
     private final Patience patience;
+    private final LongFunction<FolderHistories> histories;
     private final List<TenantFolder> folders;
     private final List<SavedSnapshot> newestFirst = new ArrayList<>();
     private final List<String> damage = new ArrayList<>();
     private Edition latest = Edition.CURRENT;
     private @Nullable SnapshotManifest chosen;
 
-    private SnapshotSearch(Archive archive, Patience patience, List<TenantFolder> folders) {
+    private SnapshotSearch(
+            Archive archive, Patience patience, LongFunction<FolderHistories> histories, List<TenantFolder> folders) {
+        this.histories = histories;
         this.archive = archive;
         this.patience = patience;
         this.folders = folders;
     }
 
-    /** Reads every part, and goes back as far as it must. */
-    public static CompletableFuture<Found> among(
-            Archive archive, Patience patience, List<TenantFolder> folders, long atMost) {
-        return loadableAmong(archive, patience, folders, atMost, Edition.CURRENT);
-    }
-
-    /** The same, and past those of later editions. */
+    /** Reads every part, and goes back as far as it must, also past those of later editions. */
     public static CompletableFuture<Found> loadableAmong(
-            Archive archive, Patience patience, List<TenantFolder> folders, long atMost, Edition latest) {
-        var search = new SnapshotSearch(archive, patience, folders);
+            Archive archive,
+            Patience patience,
+            LongFunction<FolderHistories> histories,
+            List<TenantFolder> folders,
+            long atMost,
+            Edition latest) {
+        var search = new SnapshotSearch(archive, patience, histories, folders);
         search.latest = latest;
         return search.list(atMost).thenCompose(candidates -> search.choose(candidates, true));
     }
 
     /** Passes over a damaged one only for another at its position, as an idle tenant has. Without such, no part is read. */
     public static CompletableFuture<Found> newestAmong(
-            Archive archive, Patience patience, List<TenantFolder> folders, long atMost) {
-        var search = new SnapshotSearch(archive, patience, folders);
+            Archive archive,
+            Patience patience,
+            LongFunction<FolderHistories> histories,
+            List<TenantFolder> folders,
+            long atMost) {
+        var search = new SnapshotSearch(archive, patience, histories, folders);
         return search.list(atMost).thenCompose(candidates -> {
             List<SavedSnapshot> twins = candidates.stream()
                     .takeWhile(
@@ -79,11 +87,24 @@ public final class SnapshotSearch {
                         folders,
                         1,
                         folder -> patience.with(() -> archive.snapshots(folder.cluster(), folder.lineage()))
-                                .thenAccept(listing ->
-                                        newestFirst.addAll(listing.saved().reversed())))
+                                .thenCompose(
+                                        listing -> Sweep.over(listing.saved().reversed(), 1, this::addUnlessForeign)))
                 .thenApply(_ -> newestFirst.stream()
                         .filter(saved -> saved.position() <= atMost)
                         .toList());
+    }
+
+    private CompletableFuture<?> addUnlessForeign(SavedSnapshot saved) {
+        FolderHistories ofFolder = histories.apply(saved.id().cluster());
+        if (!ofFolder.isForked()) {
+            return completedFuture(newestFirst.add(saved));
+        }
+        CompletableFuture<SnapshotManifest> manifest = patience.with(() -> SnapshotManifest.fetch(archive, saved));
+        return Archive.flawIn(manifest).thenAccept(flaw -> {
+            if (flaw.isPresent() || ofFolder.fitOf(manifest.join().mark()) != FolderHistories.Fit.FOREIGN) {
+                newestFirst.add(saved);
+            }
+        });
     }
 
     private CompletableFuture<Found> choose(List<SavedSnapshot> candidates, boolean readsParts) {

@@ -2,6 +2,7 @@ package io.idgraph.backup.snapshot;
 
 import io.idgraph.backup.archive.ArchivePaths;
 import io.idgraph.backup.archive.Archives;
+import io.idgraph.backup.archive.HistoryMark;
 import io.idgraph.backup.archive.LogExtent;
 import io.idgraph.backup.snapshot.SnapshotMessages.UploadSnapshot;
 import io.idgraph.cluster.api.SnapshotId;
@@ -89,7 +90,8 @@ public record SnapshotTaker(LeaderContext context, Archives archives) {
                         parts[0],
                         List.of(parts).subList(1, parts.length),
                         logBefore,
-                        followsAnother));
+                        followsAnother,
+                        HistoryMark.of(context.directory())));
     }
 
     /** Once another part has failed it stops asking, which ends the upload. */

@@ -64,7 +64,7 @@ class RunSearchTest {
     }
 
     private static ArchivedRun runOf(Piece... pieces) {
-        return new RunSearch(pointOf("a0"), List.of(pieces)).find().join();
+        return new RunSearch(pointOf("a0"), List.of(pieces), true).find().join();
     }
 
     private static Piece.Point pointOf(String name) {

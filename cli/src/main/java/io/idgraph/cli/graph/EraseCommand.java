@@ -29,6 +29,10 @@ public final class EraseCommand extends EventCommands.Send {
                 tenant,
                 new Event(plain.op(), plain.id(), plain.ts(), plain.identifiers(), null, scope, suppress, !confirmed));
         int exit = show(result);
+        if (!result.path("archived").asBoolean(true)) {
+            terminal.remark(
+                    "The erasure is not known to be archived yet, so a restore could undo it. See: idgraph backup status");
+        }
         if (has(result, "duplicate")) {
             terminal.remark("This erasure was saved before. The changes at its position list what it removed.");
         }

@@ -3,6 +3,7 @@ package io.idgraph.cli.graph;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.ResendNotice;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.client.RecoverOptions;
@@ -196,6 +197,7 @@ public final class TenantCommand {
             if (!discard) {
                 terminal.remark("Recovered up to position " + recovered.logEnd() + ".");
             }
+            ResendNotice.show(terminal, name, recovered.resendErasuresFrom());
             if (recovered.keptAs() != null) {
                 terminal.remark(
                         "Events that only the old records or lost disks had are not in it. The old records are kept as %s: export --remains reads them, and tenant delete frees them."

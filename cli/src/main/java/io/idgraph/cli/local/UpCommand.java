@@ -67,7 +67,7 @@ public final class UpCommand implements Callable<Integer> {
         if (cluster.wasRestored()) {
             terminal.remark("The directories were copies, so they go on as a new cluster, whose positions have leapt."
                     + (keepsKeys ? "" : " The tenants' keys are suspended until you run idgraph keys resume.")
-                    + " If they name no archive, writes wait for idgraph backup set or idgraph backup off.");
+                    + " If they name no archive, tenants wait for idgraph backup set or idgraph backup off.");
         }
         return Exit.OK;
     }

@@ -2,6 +2,7 @@ package io.idgraph.cli.operations;
 
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.ResendNotice;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.Restore;
 import java.io.IOException;
@@ -131,8 +132,9 @@ public final class RestoreCommand implements Callable<Integer> {
             String keys = result.keys() == 0 ? "no keys" : result.keys() == 1 ? "1 key" : result.keys() + " keys";
             terminal.say(result.tenant() + ": restored through position " + result.position() + ", with " + keys);
             if (result.loneSnapshot()) {
-                terminal.remark(result.tenant() + " came from a lone snapshot. Send again any erasures made since.");
+                terminal.remark(result.tenant() + " came from a lone snapshot.");
             }
+            ResendNotice.show(terminal, result.tenant(), result.resendErasuresFrom());
             if (result.acceptedLoss() != null) {
                 terminal.remark(result.tenant() + " came back with a loss: " + result.acceptedLoss());
             }

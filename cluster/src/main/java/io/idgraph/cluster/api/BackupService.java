@@ -1,6 +1,7 @@
 package io.idgraph.cluster.api;
 
 import io.idgraph.control.api.BackupSetting;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.TimeLimit;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -42,4 +43,7 @@ public interface BackupService {
 
     /** Waits a little for all changes of keys so far to reach the archive. Empty if there is no archive. Never fails. */
     CompletableFuture<Optional<Boolean>> areKeysArchived(TimeLimit limit);
+
+    /** The same for a tenant's erasures up to a position that it has reached. */
+    CompletableFuture<Optional<Boolean>> areErasuresArchived(TenantEntry tenant, long position, TimeLimit limit);
 }

@@ -31,6 +31,7 @@ public record RestoreProgress(
      * @param keys how many came with it
      * @param isFromLoneSnapshot such a source knows of no later erasure
      * @param losses those that were accepted
+     * @param resendErasuresFromMillis the tenant may lack erasures that were sent from then on. Null if it lacks none
      */
     public record Result(
             String tenant,
@@ -39,7 +40,8 @@ public record RestoreProgress(
             int keys,
             boolean isFromLoneSnapshot,
             @Nullable String error,
-            List<String> losses) {
+            List<String> losses,
+            @Nullable Long resendErasuresFromMillis) {
         public Result(
                 String tenant,
                 Status status,
@@ -47,11 +49,11 @@ public record RestoreProgress(
                 int keys,
                 boolean isFromLoneSnapshot,
                 @Nullable String error) {
-            this(tenant, status, position, keys, isFromLoneSnapshot, error, List.of());
+            this(tenant, status, position, keys, isFromLoneSnapshot, error, List.of(), null);
         }
 
-        private Result with(List<String> accepted) {
-            return new Result(tenant, status, position, keys, isFromLoneSnapshot, error, accepted);
+        private Result with(List<String> accepted, @Nullable Long resendFrom) {
+            return new Result(tenant, status, position, keys, isFromLoneSnapshot, error, accepted, resendFrom);
         }
 
         static Result read(ByteReader in) {
@@ -80,7 +82,10 @@ public record RestoreProgress(
         String error = in.optional(ByteReader::string);
         List<Result> results = new ArrayList<>(in.list(Result::read));
         if (in.hasMore()) {
-            results.replaceAll(result -> result.with(in.list(ByteReader::string)));
+            results.replaceAll(result -> result.with(in.list(ByteReader::string), null));
+        }
+        if (in.hasMore()) {
+            results.replaceAll(result -> result.with(result.losses(), in.optional(ByteReader::varint)));
         }
         return new RestoreProgress(done, share, error, results);
     }
@@ -88,6 +93,7 @@ public record RestoreProgress(
     public ByteWriter writeTo(ByteWriter out) {
         out.bool(done).i64(Double.doubleToLongBits(share)).optionalString(error).list(results, Result::writeTo);
         results.forEach(result -> out.strings(result.losses()));
+        results.forEach(result -> out.optional(result.resendErasuresFromMillis(), (millis, to) -> to.varint(millis)));
         return out;
     }
 }

@@ -28,10 +28,6 @@ public record RestoreRequest(
         boolean acceptsLostErasures) {
     public static final long END = Long.MAX_VALUE;
 
-    /** How a refusal ends if going on could bring erased people back. */
-    public static final String LOST_ERASURES_CONSENT = ". Repair the archive if you can. Otherwise go on with"
-            + " --accept-lost-erasures, or accept_lost_erasures over HTTP, and erase those people again";
-
     public RestoreRequest {
         acceptsLoss |= acceptsLostErasures;
     }

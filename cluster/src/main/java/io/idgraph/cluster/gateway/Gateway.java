@@ -32,7 +32,6 @@ import io.idgraph.cluster.write.EventSender;
 import io.idgraph.cluster.write.SmallWrites;
 import io.idgraph.cluster.write.request.RequestIds;
 import io.idgraph.cluster.write.request.WriteCall;
-import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.Feature;
 import io.idgraph.control.api.TenantEntry;
@@ -59,7 +58,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves clients from any node by calling the shards that hold their tenant. */
@@ -187,12 +185,12 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
-            return unlessHeld(() -> policies.apply(limit).put(name, change, deadline()));
+            return policies.apply(limit).put(name, change, deadline());
         }
 
         @Override
         public CompletableFuture<TenantInfo> changePolicy(TenantEntry tenant, PolicyChange change) {
-            return unlessHeld(() -> policies.apply(limit).change(tenant, change, deadline()));
+            return policies.apply(limit).change(tenant, change, deadline());
         }
 
         @Override
@@ -247,17 +245,12 @@ public final class Gateway {
 
         @Override
         public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
-            return unlessHeld(() -> smallWrites.send(tenant, spelling, batch, deadline(), unawaitedMillis()));
+            return smallWrites.send(tenant, spelling, batch, deadline(), unawaitedMillis());
         }
 
         @Override
         public void writeTogether(ShardWrite write, long answerMillis) {
-            if (directory.backups().awaitsSetting()) {
-                for (int part = 0; part < write.parts(); part++) {
-                    write.endWith(part, held());
-                }
-                return;
-            }
+
             beat.countWrites(write.parts());
             long patience = Math.clamp(answerMillis / 2, 0, PATIENCE_MILLIS_MAX);
             long deadline = deadline();
@@ -420,14 +413,6 @@ public final class Gateway {
             return read.exceptionallyCompose(_ -> directory.deletions().covers(tenant.id(), tenant.seed())
                     ? tenant(tenant.name()).thenCompose(_ -> read)
                     : read);
-        }
-
-        private <T> CompletableFuture<T> unlessHeld(Supplier<CompletableFuture<T>> write) {
-            return directory.backups().awaitsSetting() ? held() : write.get();
-        }
-
-        private static <T> CompletableFuture<T> held() {
-            return ServiceException.failed(Failure.UNAVAILABLE, BackupCatalog.AWAITS_SETTING);
         }
 
         private long deadline() {

@@ -8,8 +8,9 @@ import java.util.concurrent.CompletableFuture;
 /** What backups read from this node's copy of the catalog, and what they change in it. */
 public interface BackupCatalog {
     /** What clients and operators are told while the cluster {@link #awaitsSetting}. */
-    String AWAITS_SETTING = "the cluster takes no writes, since it was restored from copies that name no archive."
-            + " Run idgraph backup set URL with the archive that it has had since, or idgraph backup off if it had none";
+    String AWAITS_SETTING = "no tenant serves, since the cluster was restored from copies that name no archive."
+            + " Run idgraph backup set URL with the archive that it has had since, or idgraph backup off if it had none."
+            + " The latter brings back everybody who was erased since the copies were made, so send those erasures again";
 
     BackupSetting setting();
 
@@ -22,7 +23,7 @@ public interface BackupCatalog {
     /** Whether the cluster has written to no archive since its disks went back.  */
     boolean awaitsArchive();
 
-    /** Whether clients' writes are refused until {@code backup set} or {@code backup off}, since they would fork a history. */
+    /** Whether tenants wait for {@code backup set} or {@code backup off}. A write would fork a history, and a read may show the erased. */
     boolean awaitsSetting();
 
     /** The era of the last cold restore that went on without the archive of its tenants, or 0. */

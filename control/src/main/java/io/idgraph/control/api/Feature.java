@@ -75,7 +75,11 @@ public enum Feature {
     SUPERSEDED_POLICIES(Levels.FOURTH),
 
     /** Tenants come under the seventh edition of the matching rules. */
-    SEVENTH_EDITION(Levels.FOURTH);
+    SEVENTH_EDITION(Levels.FOURTH),
+    /** The archive's log objects and snapshots say which history of the catalog wrote them. */
+    HISTORY_MARKS(Levels.FOURTH),
+    /** An erasure's answer waits for the control leader to archive it. */
+    ARCHIVED_ERASURES(Levels.FOURTH);
 
     private final int since;
 

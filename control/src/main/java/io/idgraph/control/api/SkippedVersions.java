@@ -31,6 +31,11 @@ public final class SkippedVersions {
                         .toList());
     }
 
+    /** The version at which the last leap arrived, or 0. */
+    public long lastLanding() {
+        return ranges.isEmpty() ? 0 : ranges.getLast().before();
+    }
+
     public boolean contains(long version) {
         return ranges.reversed().stream()
                 .takeWhile(range -> version < range.before())

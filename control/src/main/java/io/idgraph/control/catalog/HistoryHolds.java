@@ -12,7 +12,7 @@ public final class HistoryHolds {
     private static final int AWAITS_COMPARISON = 2;
     private static final int HAS_FORKED_NODES = 4;
 
-    private boolean awaitsBackupSetting;
+    private volatile boolean awaitsBackupSetting;
     private volatile boolean awaitsComparison;
     private volatile List<String> forkedNodes = List.of();
     private long wentOnAloneIn;

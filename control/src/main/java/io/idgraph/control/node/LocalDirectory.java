@@ -203,8 +203,10 @@ public final class LocalDirectory implements Directory {
         return askedAround.isDone() && !holdsTenants(catalog) ? entryOf(catalog.tenant(name)) : null;
     }
 
+    /** In this order, since the wait for an archive ends only once the census with it has begun. */
     private static boolean holdsTenants(Catalog catalog) {
-        return catalog.losses().holdsAllTenants()
+        return catalog.losses().holds().awaitsBackupSetting()
+                || catalog.losses().holdsAllTenants()
                 || !catalog.losses().holds().forkedNodes().isEmpty();
     }
 
@@ -217,7 +219,9 @@ public final class LocalDirectory implements Directory {
             return ServiceException.failed(Failure.UNAVAILABLE, ForkWatch.REFUSAL);
         }
         if (!copy.catalog().losses().holdsAllTenants()) {
-            return null;
+            return copy.catalog().losses().holds().awaitsBackupSetting()
+                    ? ServiceException.failed(Failure.UNAVAILABLE, BackupCatalog.AWAITS_SETTING)
+                    : null;
         }
         return loop.millis() + HELD_POLL_MILLIS < deadline
                 ? Futures.sleep(loop, HELD_POLL_MILLIS)

@@ -87,7 +87,7 @@ public final class Api implements Application {
         workbenches = ThreadLocal.withInitial(() -> new LookupWorkbench(tenants, metrics));
         lookupCalls = new LookupCalls(tenants, new LongParses(), new TableReads(tenants, workbenches));
         routes = Stream.of(
-                        new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
+                        new IntakeCalls(tenants, authenticator, metrics, intake, backend.backups()).routes(),
                         lookupCalls.routes(),
                         new ProfileCalls(tenants).routes(),
                         new SubjectCalls(tenants).routes(),

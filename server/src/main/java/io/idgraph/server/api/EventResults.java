@@ -45,6 +45,9 @@ final class EventResults {
     private final @Nullable IntList partOfEvent;
     private final boolean discreet;
 
+    /** Null if there is no archive. */
+    private @Nullable Boolean areErasuresArchived = false;
+
     /**
      * What became of events that were parsed together.
      *
@@ -76,6 +79,11 @@ final class EventResults {
         this.parts = parts;
         this.partOfEvent = partOfEvent;
         this.discreet = discreet;
+    }
+
+    EventResults withErasuresArchived(@Nullable Boolean areArchived) {
+        areErasuresArchived = areArchived;
+        return this;
     }
 
     Response toResponse() {
@@ -120,7 +128,7 @@ final class EventResults {
     private final class Cursor {
         private final Part part;
 
-        /** Only an unlink's result depends on its op, so a batch of links is not walked again. */
+        /** Only the result of an unlink or an erasure depends on its op, so a batch of links is not walked again. */
         private final @Nullable EventCursor ops;
 
         private int index;
@@ -129,14 +137,16 @@ final class EventResults {
 
         Cursor(Part part) {
             this.part = part;
-            ops = part.submission.hasUnlinks() ? part.submission.batch().cursor() : null;
+            ops = part.submission.decisions().isEmpty()
+                    ? null
+                    : part.submission.batch().cursor();
         }
 
         /** Returns false if the event must be sent again. */
         boolean writeNext(BodySink sink) throws IOException {
             Remark remark = takeRemark();
             boolean isInBatch = remark == null || !remark.isRefused();
-            boolean isUnlink = isInBatch && ops != null && ops.next() && ops.op() == Op.UNLINK;
+            Op op = isInBatch && ops != null && ops.next() ? ops.op() : Op.LINK;
             if (remark != null && !isInBatch) {
                 writeRefused(remark, sink.bytes());
                 sink.passOnIfFull();
@@ -148,7 +158,7 @@ final class EventResults {
                 return Unsaved.at(place).refusal() != null;
             }
             Enrichment.Found profile = part.profiles.isEmpty() ? null : part.profiles.get(inBatch - 1);
-            writeSaved(Objects.requireNonNull(part.outcomes), place, remark, isUnlink, profile, sink);
+            writeSaved(Objects.requireNonNull(part.outcomes), place, remark, op, profile, sink);
             return true;
         }
 
@@ -179,12 +189,7 @@ final class EventResults {
     }
 
     private void writeSaved(
-            Outcomes all,
-            int event,
-            @Nullable Remark remark,
-            boolean isUnlink,
-            Enrichment.@Nullable Found profile,
-            BodySink sink)
+            Outcomes all, int event, @Nullable Remark remark, Op op, Enrichment.@Nullable Found profile, BodySink sink)
             throws IOException {
         ByteWriter out = sink.bytes();
         Status status = all.status(event);
@@ -196,7 +201,7 @@ final class EventResults {
         boolean showStatus = status == Status.HELD || status == Status.EXPIRED || !discreet;
         boolean showHeld = status == Status.HELD && !discreet;
         Erasure erasure = all.erasure(event);
-        if (remark == null && !showHeld && !isUnlink && erasure == null && profile == null) {
+        if (remark == null && !showHeld && op != Op.UNLINK && op != Op.ERASE && erasure == null && profile == null) {
             out.raw(showStatus ? OPENINGS[status.ordinal()] : SAVED_OPENING);
             JsonParts.number(out, all.position(event)).u8('}');
             return;
@@ -213,7 +218,10 @@ final class EventResults {
             if (erasure != null) {
                 JsonParts.erasure(json, erasure);
             }
-            if (isUnlink && status == Status.APPLIED) {
+            if (op == Op.ERASE) {
+                json.writeObjectField("archived", areErasuresArchived);
+            }
+            if (op == Op.UNLINK && status == Status.APPLIED) {
                 json.writeBooleanField("still_connected", all.stillConnected(event));
             }
             if (remark != null) {

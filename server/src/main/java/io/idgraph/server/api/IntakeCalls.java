@@ -3,8 +3,10 @@ package io.idgraph.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.idgraph.cluster.api.BackupService;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -47,9 +50,12 @@ final class IntakeCalls {
     private final Metrics metrics;
     private final WriteAdmission admission;
     private final EventIntake intake;
+    private final ErasureArchival archival;
     private final ThreadLocal<TenantTable> tables;
 
-    IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics, EventIntake intake) {
+    IntakeCalls(
+            Tenants tenants, Authenticator authenticator, Metrics metrics, EventIntake intake, BackupService backups) {
+        archival = new ErasureArchival(backups);
         this.intake = intake;
         admission = intake.admission();
         this.tenants = tenants;
@@ -89,11 +95,14 @@ final class IntakeCalls {
     private CompletableFuture<Response> events(Call call) {
         String format = EventIntake.formatOf(call);
         boolean writeKey = EventIntake.hasWriteKey(call);
-        return save(
-                call,
-                format,
-                WriteRequest.readerOfLists(call, format),
-                saved -> new EventResults(List.of(saved), null, writeKey).toResponse());
+        return save(call, format, WriteRequest.readerOfLists(call, format), (tenant, saved) -> {
+            var results = new EventResults(List.of(saved), null, writeKey);
+            return ErasureArchival.isAwaitedBy(saved)
+                    ? archival.await(call, tenant, Objects.requireNonNull(saved.outcomes()))
+                            .thenApply(isArchived -> results.withErasuresArchived(isArchived.orElse(null))
+                                    .toResponse())
+                    : completedFuture(results.toResponse());
+        });
     }
 
     private CompletableFuture<Response> eventsOfMany(Call call) {
@@ -116,7 +125,7 @@ final class IntakeCalls {
                         allowed,
                         "segment",
                         parser -> parse.apply(parser, envelope),
-                        saved -> segmentAnswer(call, saved)));
+                        (_, saved) -> completedFuture(segmentAnswer(call, saved))));
     }
 
     private CompletableFuture<Call> allow(Call call, @Nullable String keyInBody) {
@@ -205,13 +214,13 @@ final class IntakeCalls {
             Call call,
             String source,
             Function<EventParser, Submission> read,
-            Function<EventResults.Part, Response> answer) {
+            BiFunction<TenantEntry, EventResults.Part, CompletableFuture<Response>> answer) {
         return admission.run(
                 call,
                 ticket -> tenants.withSpelling(
                         call,
                         tenant -> new WriteRequest(tenants, intake, call, source, ticket)
                                 .saveForOne(tenant, read)
-                                .thenApply(answer)));
+                                .thenCompose(saved -> answer.apply(tenant.entry(), saved))));
     }
 }

@@ -48,6 +48,9 @@ record RecoveryCalls(Tenants tenants) {
                     json.writeBooleanField("done", progress.done());
                     json.writeNumberField("position", progress.position());
                     json.writeNumberField("log_end", progress.logEnd());
+                    if (progress.resendErasuresFromMillis() != null) {
+                        json.writeNumberField("resend_erasures_from", progress.resendErasuresFromMillis());
+                    }
                     if (progress.keptAs() != null) {
                         json.writeStringField("kept_as", progress.keptAs());
                     }

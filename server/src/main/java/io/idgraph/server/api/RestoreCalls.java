@@ -68,6 +68,9 @@ record RestoreCalls(IdentityService service) {
             if (result.isFromLoneSnapshot()) {
                 json.writeBooleanField("lone_snapshot", true);
             }
+            if (result.resendErasuresFromMillis() != null) {
+                json.writeNumberField("resend_erasures_from", result.resendErasuresFromMillis());
+            }
             if (!result.losses().isEmpty()) {
                 json.writeStringField("accepted_loss", String.join(". Also, ", result.losses()));
             }

@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 public record Submission(
         EventBatch batch,
         int eventCount,
-        boolean hasUnlinks,
         List<Remark> remarks,
         List<Doubt> doubts,
         List<Asker> askers,
@@ -63,7 +62,7 @@ public record Submission(
         List<Remark> remarks = IntStream.range(0, eventCount)
                 .mapToObj(index -> new Remark(index, null, reason, List.of()))
                 .toList();
-        return new Submission(EventBatch.of(List.of()), eventCount, false, remarks, List.of(), List.of(), List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, remarks, List.of(), List.of(), List.of());
     }
 
     /**
@@ -75,12 +74,12 @@ public record Submission(
                 .filter(remark -> remark.ignored().isEmpty() && remark.refusal() != RefusalReason.TOO_MANY_IDENTIFIERS)
                 .filter(remark -> isClockSure || remark.refusal() != RefusalReason.FUTURE_TS)
                 .toList();
-        return new Submission(EventBatch.of(List.of()), eventCount, false, certain, List.of(), List.of(), List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, certain, List.of(), List.of(), List.of());
     }
 
     /** For events of which any might be valid. */
     public static Submission unjudged(int eventCount) {
-        return new Submission(EventBatch.of(List.of()), eventCount, false, List.of(), List.of(), List.of(), List.of());
+        return new Submission(EventBatch.of(List.of()), eventCount, List.of(), List.of(), List.of(), List.of());
     }
 
     /** Adds the remarks that the batch's outcomes call for. */
@@ -104,7 +103,7 @@ public record Submission(
         if (outcomes.hasLeftOut()) {
             addExpired(outcomes, places, all);
         }
-        return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of(), askers, decisions);
+        return new Submission(batch, eventCount, List.copyOf(all.values()), List.of(), askers, decisions);
     }
 
     private void addExpired(Outcomes outcomes, IntUnaryOperator places, SortedMap<Integer, Remark> all) {

@@ -55,7 +55,6 @@ final class SubmissionBuilder {
     private int batchCount;
     private long inheritedBytes;
     private long weight;
-    private boolean hasUnlinks;
 
     private final IdentifierSet identifiers = new IdentifierSet();
     private final List<Remark.Ignored> ignored = new ArrayList<>();
@@ -333,7 +332,7 @@ final class SubmissionBuilder {
             boolean received = ts == Timestamps.ABSENT;
             int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
             batch.add(op, flags | moreFlags | asks, id, received ? nowMillis : ts, ignoredTs, shown, identifiers);
-            hasUnlinks |= op == Op.UNLINK;
+
             int bytes = batch.byteSize() - bytesBefore;
             measure.add(bytes, EventWeight.of(identifiers.size(), bytes), op == Op.LINK);
         }
@@ -358,7 +357,7 @@ final class SubmissionBuilder {
     }
 
     Submission build() {
-        return new Submission(batch.finish(), eventCount, hasUnlinks, remarks, doubts, askers, decisions);
+        return new Submission(batch.finish(), eventCount, remarks, doubts, askers, decisions);
     }
 
     private void note(@Nullable Flaw flaw, JsonScanner json) {

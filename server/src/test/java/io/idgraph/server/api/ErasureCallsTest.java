@@ -48,6 +48,7 @@ class ErasureCallsTest {
         assertThat(subject.at("/held/0/pair")).isEqualTo(json("['login:bob','device:tablet']"));
         assertThat(result.get("removed").asInt()).isEqualTo(3);
         assertThat(result.get("held_partners")).isEqualTo(json("['login:bob']"));
+        assertThat(result.get("archived").isNull()).isTrue();
         assertThat(send(admin, ADA, ERASE + "}").findValuesAsText("status")).containsExactly("erased", "duplicate");
         admin.get(tenant + "/subject?identifier=login:ada").fails(404, "unknown_identifier");
         admin.get(tenant + "/profiles/" + subject.get("profile_id").asText()).fails(410, "profile_ended");

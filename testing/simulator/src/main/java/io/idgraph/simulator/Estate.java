@@ -111,8 +111,8 @@ final class Estate {
     /** Recovers what is set aside, and checks what is left. With an archive, there is always a prefix. */
     void takeStock(boolean maySetAside) {
         for (Holding tenant : tenants) {
-            Operator.Fate fate =
-                    operator.recoverIfSetAside(tenant.name(), tenant.partitions(), tenant.register()::extendLoss);
+            Operator.Fate fate = operator.recoverIfSetAside(
+                    tenant.name(), tenant.partitions(), hasArchive, tenant.register()::extendLoss);
             if (fate != Operator.Fate.SOUND && (!maySetAside || (hasArchive && fate == Operator.Fate.DISCARDED))) {
                 throw new AssertionError("a promise was broken: " + tenant.name() + " had to be " + fate);
             }

@@ -100,9 +100,12 @@ final class Operator {
                         }));
     }
 
-    /** For a cluster that was restored from copies which name no archive. It must have refused writes until now. */
+    /** For a cluster that was restored from copies which name no archive. No tenant may have served until now. */
     void forgoArchive(String tenant) {
         patience.eventually(() -> {
+            attempt("a tenant", node -> node.service().tenant(tenant), _ -> {
+                throw new AssertionError("a promise was broken: a restored cluster served a tenant before backup off");
+            });
             ServiceException refusal =
                     attempt("a put", node -> node.service().putTenant(tenant, PolicyChange.NONE), _ -> {
                         throw new AssertionError(
@@ -159,9 +162,10 @@ final class Operator {
     /**
      * Brings the tenant back if it is set aside, losing as little as possible. Its old records must outlast that.
      *
+     * @param hasArchive no fault here takes an erasure from it, so then none may be said to be lost
      * @param onConsent runs before a loss is agreed to
      */
-    Fate recoverIfSetAside(String name, int partitions, Runnable onConsent) {
+    Fate recoverIfSetAside(String name, int partitions, boolean hasArchive, Runnable onConsent) {
         if (!isSetAside(name)) {
             return Fate.SOUND;
         }
@@ -176,7 +180,7 @@ final class Operator {
         }
         onConsent.run();
         if (recover(old, RecoveryRequest.WITH_LOSS)
-                || recover(old, RecoveryRequest.WITH_LOSS.acceptingLostErasures())) {
+                || (!hasArchive && recover(old, RecoveryRequest.WITH_LOSS.acceptingLostErasures()))) {
             observer.count("drill: a recovery with a loss", 1);
             world.runFor(KEEPING_MILLIS);
             requireKept(old, holders);

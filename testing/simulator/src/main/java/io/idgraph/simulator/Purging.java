@@ -79,7 +79,7 @@ final class Purging {
     void demand(boolean hasArchive) {
         // A census cannot tell a home that was never made from one that was made after the disks were copied.
         if (!exists && operator.census().verdicts().containsKey(NAME)) {
-            operator.recoverIfSetAside(NAME, 1, () -> {});
+            operator.recoverIfSetAside(NAME, 1, hasArchive, () -> {});
         }
         patience.eventually(() -> isStopped ? null : "no erasure is answered: " + cluster.ailment());
         // Nothing is purged while clocks disagree, or before the date that clocks which were ahead have given it. A

@@ -8,6 +8,7 @@ import io.idgraph.client.Event;
 import io.idgraph.client.Export;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Keys;
+import io.idgraph.client.Result;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,7 +43,7 @@ class RestoreCommandTest {
                 "restore", url, "-t", "restored-source", "--as", "restored-copy", "--partitions", "2");
 
         assertThat(copy.succeeded().out()).contains("restored-copy: restored through position " + position);
-        assertThat(copy.err()).contains("Send again any erasures");
+        assertThat(copy.err()).contains("lone snapshot").doesNotContain("send again");
         assertThat(profiles(SharedCluster.client().tenant("restored-copy"))).isEqualTo(profiles(shop));
         JsonNode shown = Run.onSharedCluster("tenant", "show", "restored-copy").json();
         assertThat(shown.get("shards")).hasSize(2);
@@ -85,6 +86,14 @@ class RestoreCommandTest {
             client.backups().set(url, null);
             assertThat(client.backups().now(null, null, _ -> {}).failures()).isEmpty();
             shop.keys().revoke(revoked.keyId());
+            List<Event> erasure = List.of(Event.erase("ticket", "login:gone"));
+            assertThat(shop.send(List.of(erasure.getFirst(), links(0, 1).getFirst())))
+                    .extracting(Result::archived)
+                    .containsExactly(false, null);
+            while (!Boolean.TRUE.equals(shop.send(erasure).getFirst().archived())) {
+                Thread.sleep(200);
+            }
+
             position = shop.send(links(1_000, 2_000)).getLast().position();
             profiles = profiles(shop);
             while (!client.backups().status().keysArchived()
@@ -103,8 +112,9 @@ class RestoreCommandTest {
 
         try (LocalCluster fresh = start("fresh")) {
             String dir = "--dir=" + folder.resolve("fresh");
-            assertThat(Run.of("restore", url, "--all", dir).succeeded().out())
-                    .contains("shop: restored through position " + position + ", with 1 key");
+            Run first = Run.of("restore", url, "--all", dir).succeeded();
+            assertThat(first.out()).contains("shop: restored through position " + position + ", with 1 key");
+            assertThat(first.err()).contains("shop: send again all erasures since 2");
             assertThat(Run.of("restore", url, "--all", dir).succeeded().out()).contains("restored earlier");
 
             assertThat(profiles(fresh.client().tenant("shop"))).isEqualTo(profiles);

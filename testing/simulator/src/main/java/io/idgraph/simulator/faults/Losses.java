@@ -2,12 +2,14 @@ package io.idgraph.simulator.faults;
 
 import io.idgraph.control.identity.Identity;
 import io.idgraph.control.identity.RestoreMark;
+import io.idgraph.node.Node;
 import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
@@ -17,6 +19,7 @@ import io.idgraph.simulator.run.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,16 +199,24 @@ final class Losses {
         world.schedule(STATUS_MILLIS, () -> {
             if (cluster.listsProblem("restore_needs_archive")) {
                 SimulatedNode via = world.pick(cluster.members());
-                Futures.detach(
-                        hasArchive
-                                ? via.call(
-                                        "backup set",
-                                        node -> node.backups()
-                                                .set(Cluster.ARCHIVE, OptionalLong.empty(), TimeLimit.NONE))
-                                : via.call("backup off", node -> node.backups().turnOff(TimeLimit.NONE)));
+                Futures.detach(via.call("backup set or off", this::nameArchive));
             }
             nameArchiveWhenAsked();
         });
+    }
+
+    /** An archive that the cluster has yet to be given is refused. */
+    private CompletableFuture<Void> nameArchive(Node node) {
+        if (!hasArchive) {
+            return node.backups().turnOff(TimeLimit.NONE);
+        }
+        return node.backups()
+                .set(Cluster.ARCHIVE, OptionalLong.empty(), TimeLimit.NONE)
+                .thenAccept(_ -> {})
+                .exceptionallyCompose(
+                        thrown -> ServiceException.of(thrown).getMessage().contains("backup off first")
+                                ? node.backups().turnOff(TimeLimit.NONE)
+                                : CompletableFuture.failedFuture(thrown));
     }
 
     /**
