@@ -64,9 +64,20 @@ every node. A silent node is waited for until it counts as lost, so a rolling re
 answers with its oldest time, and nothing older is copied. In the tests, three survivors of five end with exactly the bytes that the five had.
 On four real nodes with `--rebuild-after 10`, a kill left 40 of 84 lines alone. 45 seconds later each had exactly two copies.
 
+## A Raft group, weighed again
+
+Testers lost the audit in three ways, all in this store's own repair. A Raft group would bring its repair, its handover and its `recovering` for nothing,
+and end about 700 lines. It was reasoned through again, and not built:
+
+- Entries must be written while a majority is missing, since `vouch` and `accept-loss` are among the calls that matter most. A group would need these files as its buffer anyway.
+- A group's state is copied whole into each checkpoint, and the audit has up to a gigabyte that never changes. Log shippers follow the present files.
+- The files of 0.6.0 would need a migration during a rolling upgrade.
+
+So the store lost one of its two ways of copying instead, and gained the one thing that the group would have had: a node that has lost lines is not up until they are back.
+
 ## What is left
 
-- The archive has no entries. `status` does not show a repair that is under way.
+- The archive has no entries.
 - A page reads whole files of 4 MiB, so a full listing parses each line about ten times.
 
 **Tests:** `AuditTest` on simulated nodes, and `AuditCallsTest`.

@@ -239,9 +239,9 @@ public final class Control {
         meter.measureMemoryBy(source);
     }
 
-    /** While the source says that the node holds audit entries, it is not retired unless it is down. */
-    public void reportAudit(BooleanSupplier holdsAny) {
-        heartbeats.reportAudit(holdsAny);
+    /** A node that holds audit entries is not retired unless it is down. One on a new disk is not up while it awaits them. */
+    public void reportAudit(BooleanSupplier holdsAny, BooleanSupplier awaitsRefill) {
+        heartbeats.reportAudit(holdsAny, awaitsRefill);
     }
 
     /** The shards whose cold history is arriving at this loop. Their moves are given the time for it. */

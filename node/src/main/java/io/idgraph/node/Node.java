@@ -230,7 +230,7 @@ public final class Node {
                 settings.auditBytes(),
                 settings.control().rebuildAfterMillis());
         control.reportProblems(audit::problems);
-        control.reportAudit(audit::holdsAny);
+        control.reportAudit(audit::holdsAny, audit::awaitsRefill);
         control.reportMemory(capacity::memory);
         control.reportProblems(capacity::problems);
         control.reportProblems(setAside::problems);

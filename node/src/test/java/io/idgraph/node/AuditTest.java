@@ -148,6 +148,63 @@ class AuditTest {
         assertThat(listAll("n0", 1_000)).isEqualTo(saved);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100_000})
+    void evenIfEachWaitsOnlyUntilTheLastIsUp(int millisBefore) {
+        start(1, 3, 1);
+        cluster.put("shop", 1);
+        List<AuditEntry> saved = saveOnEveryNode(3);
+        cluster.world.runFor(millisBefore);
+
+        for (Machine machine : cluster.nodeMachines()) {
+            machine.kill();
+            machine.drive().wipe();
+            cluster.startStopped();
+            for (int left = 600; cluster.node(machine.name()).health().isRecovering(); left--) {
+                assertThat(left).isPositive();
+                cluster.world.runFor(100);
+            }
+        }
+
+        assertThat(listAll("n0", 1_000)).isEqualTo(saved);
+    }
+
+    @Test
+    void andABadSectorThatIsFollowedByALostDisk() {
+        start(1, 3, 1);
+        List<AuditEntry> saved = IntStream.range(0, 100)
+                .mapToObj(_ -> save("n0", Kind.CHANGES, entry(0)))
+                .toList();
+        cluster.world.runFor(100_000);
+        var drive = cluster.world.machine("n1").drive();
+        drive.fileNames().stream()
+                .filter(name -> name.startsWith("audit-"))
+                .forEach(name -> drive.breakSector(name, 0));
+        assertThat(listAll("n2", 1_000)).isEqualTo(saved);
+        cluster.world.runFor(5_000);
+
+        cluster.world.machine("n0").kill();
+
+        assertThat(listAll("n2", 1_000)).isEqualTo(saved);
+    }
+
+    @Test
+    void aLeavingNodeHandsOnOnlyWhatLacksACopy() {
+        start(1, 5, 1);
+        List<AuditEntry> saved = saveOnEveryNode(5);
+        long before = auditBytes("n0", "n1", "n2", "n3", "n4");
+
+        for (String node : List.of("n3", "n4")) {
+            cluster.world.await(cluster.administration("n0").decommission(node), TestCluster.CALL_MILLIS);
+            cluster.world.runFor(120_000);
+            cluster.world.machine(node).kill();
+        }
+
+        assertThat(auditBytes("n0", "n1", "n2")).isEqualTo(before);
+        cluster.world.machine("n1").kill();
+        assertThat(listAll("n0", 1_000)).isEqualTo(saved);
+    }
+
     @Test
     void restartsCopyNothingButWhatALoneNodeHadStillToCopy() {
         start(1, 3, 1);

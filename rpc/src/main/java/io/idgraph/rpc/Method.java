@@ -102,7 +102,8 @@ public enum Method {
     ASK_ACTIVITY,
     COUNT_TENANT,
     COUNT_SLICE,
-    DELIVER_WRITE_SET_AT_TICK;
+    DELIVER_WRITE_SET_AT_TICK,
+    REPAIR_AUDIT;
 
     /** Whether it may carry a change that must not be made after its sender has given up and gone on. */
     boolean expires() {

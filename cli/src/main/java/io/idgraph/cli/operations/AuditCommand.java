@@ -53,8 +53,8 @@ public final class AuditCommand implements Callable<Integer> {
             cursor = page.path("cursor").textValue();
         } while (cursor != null && !terminal.out().checkError());
         if (!missing.isEmpty()) {
-            terminal.remark("These nodes did not answer: " + String.join(" ", missing) + ". Each entry is on two"
-                    + (isWhole ? "." : ", so some may be missing."));
+            terminal.remark("These nodes could not give their entries: " + String.join(" ", missing)
+                    + ". Each entry is on two" + (isWhole ? "." : ", so some may be missing."));
         }
         return isWhole ? Exit.OK : Exit.FAILED;
     }

@@ -64,6 +64,11 @@ public final class Audit implements AuditService {
         return keeper != null && keeper.holdsAny();
     }
 
+    /** For a node that began on an empty disk. Whether the others have yet to copy again what its last disk had. */
+    public boolean awaitsRefill() {
+        return keeper != null && keeper.awaitsRefillOfNewDisk();
+    }
+
     public List<Problem> problems() {
         return keeper == null
                 ? copier.problems()

@@ -78,9 +78,9 @@ final class AuditCopier {
         return new Attempt(copies).ended;
     }
 
-    /** The same for lines that only this node has. */
-    CompletableFuture<Boolean> addCopy(Lines lines) {
-        return tryOnce(new Copies(lines, new HashSet<>(Set.of(node))));
+    /** Puts the node last among those that get copies, for a while. */
+    void shun(String peer) {
+        shunnedUntil.put(peer, loop.millis() + SHUNNED_MILLIS);
     }
 
     List<Problem> problems() {
@@ -172,7 +172,7 @@ final class AuditCopier {
 
         private void hedge() {
             if (!ended.isDone() && untried.hasNext()) {
-                asked.forEach(this::shun);
+                asked.forEach(AuditCopier.this::shun);
                 ask(untried.next());
                 loop.schedule(HEDGE_MILLIS, this::hedge);
             }
@@ -193,10 +193,6 @@ final class AuditCopier {
                         }
                         goOn();
                     });
-        }
-
-        private void shun(String peer) {
-            shunnedUntil.put(peer, loop.millis() + SHUNNED_MILLIS);
         }
     }
 }

@@ -19,8 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a node's files, on its first loop. A node that is leaving takes no more lines, and hands each file on to two others,
- * since it does not know which has the second copy.
+ * Serves a node's files, on its first loop. A node that is leaving takes no more lines, and sees to it that two others have each of its own.
  */
 final class AuditKeeper {
     private static final long PRUNE_MILLIS = 3_600_000;
@@ -29,14 +28,14 @@ final class AuditKeeper {
     private final Disk disk;
     private final Directory directory;
     private final String node;
-    private final AuditCopier copier;
+    private final AuditPeers peers;
+    private final AuditRefill refill;
     private final AuditStore store;
     private final AuditRepair repair;
 
     /** Null unless the node is leaving. */
     private @Nullable Deque<AuditFile> toHandOn;
 
-    private AuditCopier.@Nullable Copies underWay;
     private boolean isStuck;
     private boolean isWatching;
 
@@ -47,17 +46,22 @@ final class AuditKeeper {
         disk = platform.disk();
         this.directory = directory;
         node = calls.localNode();
-        this.copier = copier;
+        this.peers = peers;
         store = new AuditStore(disk, bytesMax, directory::sureMillis);
         repair = new AuditRepair(loop, disk, calls, store, copier, peers);
+        refill = new AuditRefill(loop, calls, directory, peers, store);
     }
 
     void serve(Calls calls) {
         var scans = new AuditScans(disk, store);
-        calls.serve(Method.READ_AUDIT, (_, request) -> scans.answer(AuditSearch.read(request)));
+        calls.serve(
+                Method.READ_AUDIT,
+                (_, request) -> scans.answer(AuditSearch.read(request)).thenApply(this::ifWhole));
+        calls.serve(
+                Method.REPAIR_AUDIT, (_, request) -> CompletableFuture.completedFuture(refill.answer(request, repair)));
         calls.serve(Method.FIND_AUDIT_LINES, (_, request) -> scans.answer(LineQuestion.read(request)));
         calls.serve(Method.APPEND_AUDIT, (_, request) -> {
-            if (!isActive()) {
+            if (!peers.isActive(node)) {
                 throw new ServiceException(Failure.UNAVAILABLE, "this node is leaving, or has yet to join");
             }
             toHandOn = null;
@@ -68,12 +72,32 @@ final class AuditKeeper {
         watchIfUsed();
     }
 
+    /** A node that lacks lines counts as missing, so that a search knows if it may have missed both copies. */
+    private ByteWriter ifWhole(ByteWriter reply) {
+        refill.tellOfBadSectors();
+        if (refill.isAwaited()) {
+            throw new ServiceException(
+                    Failure.UNAVAILABLE, "the audit entries that this node lost are being copied again");
+        }
+        return reply;
+    }
+
+    boolean awaitsRefillOfNewDisk() {
+        return refill.isAwaitedForNewDisk();
+    }
+
     /** Whether the node must not be retired yet. */
     boolean holdsAny() {
         return isOn() && !store.isEmpty() && (toHandOn == null || !toHandOn.isEmpty());
     }
 
     List<Problem> problems() {
+        if (refill.isAwaited() && store.badSectors() > 0) {
+            return List.of(
+                    new Problem(
+                            "audit_gap",
+                            "sectors of its audit files are unreadable. Keep the other nodes running until they have copied those entries again"));
+        }
         return isStuck
                 ? List.of(new Problem(
                         "audit_gap",
@@ -92,10 +116,11 @@ final class AuditKeeper {
     }
 
     private void watch() {
-        boolean isLeaving = isOn() && !isActive() && !directory.activeNodes().isEmpty();
+        refill.tellOfBadSectors();
+        boolean isLeaving =
+                isOn() && !peers.isActive(node) && !directory.activeNodes().isEmpty();
         if (!isLeaving) {
             toHandOn = null;
-            underWay = null;
         } else if (toHandOn == null && !store.isWriting()) {
             toHandOn = new ArrayDeque<>(store.files());
         }
@@ -105,30 +130,16 @@ final class AuditKeeper {
             loop.schedule(AuditCopier.RETRY_MILLIS, this::watch);
             return;
         }
-        var _ = handOn(left.element()).whenComplete((succeeded, thrown) -> {
+        var _ = repair.handOn(left.element()).whenComplete((succeeded, thrown) -> {
             isStuck = thrown != null || !succeeded;
             if (!isStuck) {
                 left.remove();
-                underWay = null;
             }
             loop.schedule(isStuck ? AuditCopier.RETRY_MILLIS : 0, this::watch);
         });
     }
 
-    private CompletableFuture<Boolean> handOn(AuditFile file) {
-        return underWay != null
-                ? copier.tryOnce(underWay)
-                : disk.offLoop(() -> file.read(disk)).thenCompose(bytes -> {
-                    underWay = new AuditCopier.Copies(new Lines(file.kind(), file.day(), bytes));
-                    return copier.tryOnce(underWay);
-                });
-    }
-
     private boolean isOn() {
         return Feature.AUDIT.isOnAt(directory.level());
-    }
-
-    private boolean isActive() {
-        return directory.activeNodes().stream().anyMatch(each -> each.id().equals(node));
     }
 }

@@ -35,16 +35,24 @@ final class AuditPeers {
     }
 
     boolean isSelfActive() {
-        return Feature.AUDIT.isOnAt(directory.level())
-                && directory.activeNodes().stream().anyMatch(each -> each.id().equals(node));
+        return Feature.AUDIT.isOnAt(directory.level()) && isActive(node);
+    }
+
+    /** Whether it has joined, and is not leaving. */
+    boolean isActive(String id) {
+        return directory.activeNodes().stream().anyMatch(each -> each.id().equals(id));
+    }
+
+    Set<String> down() {
+        return cluster.get().nodes().stream()
+                .filter(ClusterView.Node::isDown)
+                .map(ClusterView.Node::id)
+                .collect(Collectors.toSet());
     }
 
     /** Whether a node has stopped counting since the last call, or has come back with another disk. */
     boolean noteLosses() {
-        Set<String> down = cluster.get().nodes().stream()
-                .filter(ClusterView.Node::isDown)
-                .map(ClusterView.Node::id)
-                .collect(Collectors.toSet());
+        Set<String> down = down();
         downSince.keySet().retainAll(down);
         down.forEach(peer -> downSince.putIfAbsent(peer, loop.millis()));
 

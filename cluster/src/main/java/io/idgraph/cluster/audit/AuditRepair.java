@@ -11,9 +11,11 @@ import io.idgraph.rpc.ServiceException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -21,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Gives a second copy to each of this node's lines that has none. Nobody records where that copy is, so a pass asks the
- * other nodes, one file and one node at a time. It runs after a node or a disk is lost, after a start, and once a day.
+ * other nodes, one file and one node at a time. It runs after a node, a disk or a sector is lost, after a start, and once a day.
  */
 final class AuditRepair {
     private static final long CHECK_MILLIS = 10_000;
@@ -45,6 +47,10 @@ final class AuditRepair {
     private final Deque<AuditFile> left = new ArrayDeque<>();
     private long nextPassAt;
     private boolean isBusy;
+    private boolean hasPassed;
+
+    /** Whether the pass under way follows a loss or a start, so that lines may be alone. */
+    private boolean isOwed;
 
     AuditRepair(Loop loop, Disk disk, Calls calls, AuditStore store, AuditCopier copier, AuditPeers peers) {
         this.loop = loop;
@@ -57,11 +63,26 @@ final class AuditRepair {
 
     void start() {
         nextPassAt = loop.millis() + FIRST_PASS_MILLIS;
-        loop.every(CHECK_MILLIS, this::check);
+        peers.noteLosses();
+        loop.every(CHECK_MILLIS, () -> check(false));
     }
 
-    private void check() {
-        if (peers.noteLosses() || loop.millis() >= nextPassAt) {
+    /** For a node that awaits it. Begins the pass that is owed, and says whether none is left. */
+    boolean hasMadeGood(boolean isNewLoss) {
+        check(isNewLoss || !hasPassed);
+        return !isOwed;
+    }
+
+    /** For a node that is leaving. Gives whether two others that stay now have each line. */
+    CompletableFuture<Boolean> handOn(AuditFile file) {
+        return repair(file, true);
+    }
+
+    private void check(boolean isLossKnown) {
+        boolean isLoss = peers.noteLosses() || isLossKnown;
+        if (isLoss || loop.millis() >= nextPassAt) {
+            isOwed |= isLoss || !hasPassed;
+            hasPassed = true;
             nextPassAt = loop.millis() + Lines.DAY_MILLIS;
             unreachable.clear();
             left.clear();
@@ -71,12 +92,13 @@ final class AuditRepair {
     }
 
     private void goOn() {
+        isOwed &= isBusy || !left.isEmpty();
         if (isBusy || left.isEmpty() || !peers.isSelfActive()) {
             return;
         }
         isBusy = true;
         AuditFile file = left.remove();
-        Futures.whenDone(repair(file), loop, (isWhole, failure) -> {
+        Futures.whenDone(repair(file, false), loop, (isWhole, failure) -> {
             isBusy = false;
             if (failure == null && isWhole) {
                 goOn();
@@ -86,14 +108,14 @@ final class AuditRepair {
         });
     }
 
-    private CompletableFuture<Boolean> repair(AuditFile file) {
+    private CompletableFuture<Boolean> repair(AuditFile file, boolean isLeaving) {
         // Reading a file that has been pruned would make it again.
         if (!store.has(file)) {
             return CompletableFuture.completedFuture(true);
         }
         return disk.offLoop(() -> {
                     Map<Long, AuditEntry> lines = new LinkedHashMap<>();
-                    Lines.parse(file.read(disk), line -> lines.put(LineQuestion.keyOf(line), line));
+                    Lines.parse(store.read(file), line -> lines.put(LineQuestion.keyOf(line), line));
                     return lines;
                 })
                 .exceptionally(thrown -> {
@@ -102,18 +124,26 @@ final class AuditRepair {
                 .thenCompose(lines -> {
                     likeliest.retainAll(peers.others());
                     likeliest.addAll(peers.others());
-                    return new FileRepair(file, lines).askNext();
+                    return new FileRepair(file, lines, isLeaving).askNext();
                 });
     }
 
     private final class FileRepair {
         private final AuditFile file;
+        private final boolean isLeaving;
+
+        /** Those with too few copies so far. */
         private final Map<Long, AuditEntry> alone;
+
+        /** For a node that is leaving, the first other that has each of those. */
+        private final Map<Long, String> holders = new HashMap<>();
+
         private final Deque<String> unasked = new ArrayDeque<>(likeliest);
         private int silences;
 
-        FileRepair(AuditFile file, Map<Long, AuditEntry> lines) {
+        FileRepair(AuditFile file, Map<Long, AuditEntry> lines, boolean isLeaving) {
             this.file = file;
+            this.isLeaving = isLeaving;
             alone = lines;
         }
 
@@ -121,11 +151,12 @@ final class AuditRepair {
             if (alone.isEmpty()) {
                 return CompletableFuture.completedFuture(true);
             }
-            unasked.removeIf(
-                    peer -> unreachable.contains(peer) || !peers.others().contains(peer));
+            unasked.removeIf(peer -> unreachable.contains(peer)
+                    || !peers.others().contains(peer)
+                    || (isLeaving && !peers.isActive(peer)));
             String peer = unasked.poll();
             if (peer == null) {
-                return copier.addCopy(Lines.of(file.kind(), new ArrayList<>(alone.values())));
+                return copyTheRest();
             }
             var question = LineQuestion.about(file.kind(), alone.values());
             return calls.call(peer, Method.FIND_AUDIT_LINES, question.encode(), CALL_MILLIS)
@@ -134,10 +165,29 @@ final class AuditRepair {
                     .thenComposeAsync(_ -> askNext(), loop);
         }
 
+        private CompletableFuture<Boolean> copyTheRest() {
+            unreachable.forEach(copier::shun);
+            Map<Set<String>, List<AuditEntry>> byHolders = new LinkedHashMap<>();
+            alone.forEach((key, line) -> {
+                String holder = isLeaving ? holders.get(key) : calls.localNode();
+                byHolders
+                        .computeIfAbsent(holder == null ? Set.of() : Set.of(holder), _ -> new ArrayList<>())
+                        .add(line);
+            });
+            List<CompletableFuture<Boolean>> copied = new ArrayList<>();
+            byHolders.forEach((have, lines) -> copied.add(
+                    copier.tryOnce(new AuditCopier.Copies(Lines.of(file.kind(), lines), new HashSet<>(have)))));
+            return Futures.all(copied).thenApply(_ -> copied.stream().allMatch(CompletableFuture::join));
+        }
+
         private void take(String peer, LineQuestion.Answer answer) {
-            answer.found().forEach(alone::remove);
+            for (long key : answer.found()) {
+                if (!isLeaving || holders.put(key, peer) != null) {
+                    alone.remove(key);
+                }
+            }
             // Otherwise two full nodes would send each other, day after day, what each has just dropped.
-            alone.values().removeIf(line -> line.at() < answer.keepsFrom());
+            alone.values().removeIf(line -> !isLeaving && line.at() < answer.keepsFrom());
             if (!answer.found().isEmpty()) {
                 likeliest.addFirst(peer);
             }

@@ -116,7 +116,7 @@ final class AuditScans {
     /** The taker runs off the loop. */
     private CompletableFuture<Span> read(AuditFile file, Consumer<AuditEntry> taker) {
         return offLoop(() -> {
-                    byte[] bytes = file.read(disk);
+                    byte[] bytes = store.read(file);
                     var times = new LongSummaryStatistics();
                     Lines.parse(bytes, taker.andThen(entry -> times.accept(entry.at())));
                     return new Span(file, times.getMin(), times.getMax(), bytes.length);

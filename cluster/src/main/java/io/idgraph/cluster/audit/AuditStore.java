@@ -13,8 +13,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 
@@ -39,6 +41,10 @@ final class AuditStore {
 
     /** A file that was found at the start may not have been synced into the directory either. */
     private volatile boolean hasUnsyncedNames = true;
+
+    private final Set<Sector> badSectors = ConcurrentHashMap.newKeySet();
+
+    private record Sector(AuditFile file, int offset) {}
 
     private List<Lines> waiting = new ArrayList<>();
     private long waitingBytes;
@@ -70,6 +76,16 @@ final class AuditStore {
 
     boolean has(AuditFile file) {
         return sizes.containsKey(file);
+    }
+
+    /** Off the loop. */
+    byte[] read(AuditFile file) throws IOException {
+        return file.read(disk, offset -> badSectors.add(new Sector(file, offset)));
+    }
+
+    /** Those found since the start. */
+    int badSectors() {
+        return badSectors.size();
     }
 
     /** Whether it has nearly filled the kind's share, and so may have dropped lines. Off the loop. */
@@ -173,12 +189,12 @@ final class AuditStore {
         if (last == null || last.compareTo(first) < 0) {
             return first;
         }
-        return sizeOf(last) < partBytesOf(lines.kind())
+        return sizeOf(last) < partBytesOf(lines.kind()) && badSectors.stream().noneMatch(bad -> bad.file.equals(last))
                 ? last
                 : new AuditFile(lines.kind(), lines.day(), last.part() + 1);
     }
 
-    /** A crash leaves one, and so may a file that was handed on. */
+    /** A crash leaves one. */
     private static void endTornLine(DiskFile file) throws IOException {
         long size = file.size();
         byte[] last = LINE_BREAK.clone();

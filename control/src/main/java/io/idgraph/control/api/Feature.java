@@ -71,6 +71,9 @@ public enum Feature {
     /** A write's call says when its client stops waiting. */
     AWAITED_WRITES(Levels.THIRD),
 
+    /** A node that has lost audit entries has the others copy them again, and counts as recovering until then. */
+    AUDIT_REFILL(Levels.FOURTH),
+
     /** A home says so at once if it refuses a change of policy for a later one. */
     SUPERSEDED_POLICIES(Levels.FOURTH),
 

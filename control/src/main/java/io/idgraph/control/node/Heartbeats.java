@@ -41,6 +41,11 @@ public final class Heartbeats {
     private final LoadMeter meter;
     private final PeerNews news;
     private BooleanSupplier holdsAudit = () -> false;
+    private BooleanSupplier awaitsAudit = () -> false;
+
+    /** Until it has first been healthy. */
+    private boolean mayLackAudit = true;
+
     private Supplier<List<Integer>> coldCopies = List::of;
     private BooleanSupplier steady = () -> false;
     private boolean joined;
@@ -74,8 +79,9 @@ public final class Heartbeats {
         restEnd = nextBeat;
     }
 
-    public void reportAudit(BooleanSupplier source) {
-        holdsAudit = source;
+    public void reportAudit(BooleanSupplier holdsAny, BooleanSupplier awaitsRefill) {
+        holdsAudit = holdsAny;
+        awaitsAudit = awaitsRefill;
     }
 
     public void reportColdCopies(Supplier<List<Integer>> source) {
@@ -143,7 +149,8 @@ public final class Heartbeats {
         problems.poll();
         Report report = replicas.report(
                 // A cluster's first shards go to nodes that are up, and no node is steady before there are shards.
-                steady.getAsBoolean() || catalog.openShards().size() < Sizing.SHARDS_MIN,
+                (steady.getAsBoolean() && hasAudit(replicas))
+                        || catalog.openShards().size() < Sizing.SHARDS_MIN,
                 holdsAudit.getAsBoolean(),
                 Feature.COLD_COPY_REPORTS.isOnAt(catalog.level()) ? coldCopies.get() : List.of(),
                 this::isKnownToBeLed,
@@ -157,6 +164,16 @@ public final class Heartbeats {
                     + (settings.beatMillis(catalog.nodes().size()) - settings.heartbeatMillis() / 2) / pace;
             beat(replicas, report);
         }
+    }
+
+    /** An operator who sees the node up will replace the next disk. A cluster that is being founded has nothing to lose. */
+    private boolean hasAudit(LocalReplicas replicas) {
+        Catalog catalog = copy.catalog();
+        mayLackAudit = mayLackAudit
+                && copy.activeAtStart() == Long.MAX_VALUE
+                && !(catalog.tenants().isEmpty() && catalog.deleted().all().isEmpty())
+                && (!replicas.isDiskInCatalog() || awaitsAudit.getAsBoolean());
+        return !mayLackAudit;
     }
 
     private void beat(LocalReplicas replicas, Report report) {

@@ -4,6 +4,7 @@ import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.LeaderTransfer;
@@ -92,6 +93,11 @@ public final class LocalReplicas {
                 problems,
                 copy.catalog().generationOf(ShardEntry.CONTROL_GROUP),
                 null);
+    }
+
+    boolean isDiskInCatalog() {
+        NodeEntry listed = copy.catalog().node(self.id());
+        return listed != null && listed.member().equals(replicas.self());
     }
 
     boolean hasFailedDisk() {

@@ -41,10 +41,10 @@ final class AuditTrail {
     private static final Set<String> POSTED_READS = Set.of("readChangesAcrossTenants", "listRetractions");
     private static final Set<String> WITH_TENANT_IN_BODY = Set.of("beginRestore", "backUpNow");
 
-    /** The first counts towards the call's time. The second fits between its end and the 8 seconds that are promised. */
-    private static final long BEFORE_MILLIS = 1_000;
+    private static final long WAIT_MILLIS = 1_000;
 
-    private static final long AFTER_MILLIS = 500;
+    /** It fits between the end of a call's time and the 8 seconds that are promised. */
+    private static final long OVERTIME_MILLIS = 500;
 
     /** Ascending, so that one node's entries of a millisecond keep their order. */
     private static final AtomicLong IDS = new AtomicLong(new SecureRandom().nextLong() >>> 2);
@@ -158,10 +158,11 @@ final class AuditTrail {
             BiFunction<T, @Nullable Throwable, List<AuditEntry>> outcome) {
         // The wait must leave a call with a short timeout most of its time.
         CompletableFuture<T> done = Futures.attempt(
-                        () -> save(call, kind, begun, Math.min(BEFORE_MILLIS, call.timeoutMillis() / 4)))
+                        () -> save(call, kind, begun, Math.min(WAIT_MILLIS, call.timeoutMillis() / 4)))
                 .thenCompose(_ -> work.get());
         return done.handle(outcome)
-                .thenCompose(ended -> save(call, kind, ended, AFTER_MILLIS))
+                .thenCompose(ended ->
+                        save(call, kind, ended, Math.clamp(call.limit().millisLeft(), OVERTIME_MILLIS, WAIT_MILLIS)))
                 .thenCompose(_ -> done);
     }
 

@@ -188,6 +188,27 @@ class AuditCallsTest {
         }
     }
 
+    @Test
+    void anAnswerWaitsASecondForItsOutcomeToBeSynced() throws IOException {
+        try (var node = new StandInNode()) {
+            node.returns.put("isOn", true);
+            node.returns.put("setQuota", ServiceException.failed(Failure.CONFLICT, "no"));
+            node.answer("save", arguments -> {
+                boolean isOutcome = !((AuditEntry) ((List<?>) arguments[1]).getFirst())
+                        .status()
+                        .equals(AuditEntry.UNKNOWN);
+                return isOutcome ? new CompletableFuture<>() : CompletableFuture.completedFuture(true);
+            });
+            TestClient client = node.client("key");
+            client.get("/healthz");
+            long began = System.nanoTime();
+
+            client.send("PUT", "/v1/tenants/t/quota", "{\"identifiers\":1}").fails(409, "conflict");
+
+            assertThat((System.nanoTime() - began) / 1_000_000).isGreaterThan(990);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"tenant=A", "from=yesterday", "from=2&to=1", "cursor=1", "limit=0"})
     void badParametersAreNamed(String query) {
