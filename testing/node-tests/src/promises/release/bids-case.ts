@@ -1,28 +1,18 @@
 import { isDeepStrictEqual } from "node:util";
 import type { Profile, Result } from "../api.js";
 import { mayRetry } from "../http.js";
-import { hashed, kindOf, normalise, typeOf } from "../identifiers.js";
+import { hashed, typeOf } from "../identifiers.js";
 import type { History } from "../record/history.js";
-import { PLACEHOLDER } from "../record/traffic.js";
 import { type Bid, KEY_TYPES, type Stats } from "./bidders.js";
 import { type Case, Findings } from "./findings.js";
 import { Past } from "./past.js";
-import { ALIAS } from "./regulars.js";
+import { rankOf, strongest } from "./ranks.js";
+import { judgeStamp } from "./stamps.js";
 
 const HALF_AN_HOUR_MS = 1_800_000;
-const RANKS: Record<string, number> = { login: 0, phone: 2, device: 3, cookie: 3, [ALIAS]: 4 };
 
 type Of<Kind> = Extract<Bid, { kind: Kind }>;
 type Bids = { bids: Bid[] };
-
-/** For the default `weak_types`. An email ranks with a type of one's own, and lower is stronger. */
-function rankOf(identifier: string): number {
-  return RANKS[kindOf(normalise(identifier))] ?? 1;
-}
-
-function strongest(identifiers: string[]): string | undefined {
-  return identifiers.toSorted((a, b) => rankOf(a) - rankOf(b))[0];
-}
 
 function isInOrder(seen: { least: number; most: number }[], listed: number): boolean {
   return seen
@@ -67,30 +57,26 @@ function judgePick(found: Findings, past: Past, bid: Of<"pick">): void {
   }
 }
 
-/** The lookup comes after the write, so it shows the link's position or, if the profile has changed since, that change. */
 function judgeStamps(found: Findings, past: Past, bid: Of<"stamp">): void {
   const results: Result[] = JSON.parse(bid.reply.text).results;
   bid.events.forEach((event, index) => {
-    const { op, identifiers } = event;
-    const { status, position, profile_id: id, profile_of: of, version } = results[index] ?? {};
-    if (op !== "link" || position === undefined || id === undefined) {
-      found.count(op === "link" && position !== undefined ? "links without a stamp" : "other events");
-      return;
+    const result = results[index];
+    if (event.op === "link" && result?.position !== undefined) {
+      judgeStamp(found, past, event, result);
     }
-    const wanted = strongest(identifiers.filter((identifier) => identifier !== PLACEHOLDER)) ?? "";
-    const evidence = () => ({ identifiers, result: results[index], wanted, tenant: bid.tenant });
-    if (id === null) {
-      const isStale = status === "stale" || (status === "held" && past.mayBeStale(event, position));
-      const isExcused =
-        (isStale && rankOf(wanted) > 0) || past.mayHavePassedOn(wanted, position, past.receivedBy(bid.reply.ended));
-      found.require("null stamp", of === wanted && isExcused, evidence);
-      return;
-    }
-    const at = Math.max(position, version ?? 0);
-    const isRight = of === wanted && id === past.profileOf(wanted, at) && version === past.versionOf(id, at);
-    found.require("stamp", isRight, evidence);
-    found.require("stale stamp", status !== "stale" || rankOf(wanted) === 0, evidence);
   });
+}
+
+/** As if each link got the ID that its identifier has at its position. */
+function withoutNulls(bid: Bid, past: Past): Bid {
+  if (bid.kind !== "stamp" || bid.reply.status !== 200) {
+    return bid;
+  }
+  const results = (JSON.parse(bid.reply.text).results as Result[]).map((result) => {
+    const id = result.profile_id === null && past.profileOf(result.profile_of ?? "", result.position ?? 0);
+    return id ? { ...result, profile_id: id, version: past.versionOf(id, result.position ?? 0) } : result;
+  });
+  return { ...bid, reply: { ...bid.reply, text: JSON.stringify({ results }) } };
 }
 
 function judgeStats(found: Findings, past: Past, bid: Of<"stats">): void {
@@ -154,7 +140,6 @@ const FORGERIES: Case<Bids>["forgeries"] = [
   ["pick", edit("pick", /"matched":"[^"]*"/, '"matched":null')],
   ["stamp", edit("stamp", /"version":\d+/, '"version":1')],
   ["stamp", edit("stamp", /"profile_of":"login/, '"profile_of":"cookie')],
-  ["stale stamp", edit("stamp", /"status":"applied"/g, '"status":"stale"')],
   ["null stamp", edit("stamp", /"profile_id":"\w+"/, '"profile_id":null')],
   ["stats", edit("stats", /"cookie":/, '"cookie":1')],
   ["forbidden", ({ bids }) => ({ bids: bids.flatMap((bid) => (bid.kind === "forbidden" ? [allowed(bid)] : [])) })],
@@ -178,8 +163,17 @@ function allowed(bid: Bid): Bid {
   return { ...bid, reply: { ...bid.reply, status: 200 } };
 }
 
-export function bidsCase(bids: Bid[], histories: History[]): Case<Bids> {
-  const pasts = new Map(histories.map((history) => [history.tenant, new Past(history)]));
+export function bidsCase(bids: Bid[], histories: History[], upgraded: string[] = []): Case<Bids> {
+  const pasts = new Map(
+    histories.map((history) => [history.tenant, new Past(history, upgraded.includes(history.tenant))]),
+  );
+  const forgeries: Case<Bids>["forgeries"] = [
+    ...FORGERIES,
+    [
+      "later holder",
+      (record) => ({ bids: record.bids.map((bid) => withoutNulls(bid, pasts.get(bid.tenant) as Past)) }),
+    ],
+  ];
   return {
     name: "bids",
     record: { bids },
@@ -190,11 +184,7 @@ export function bidsCase(bids: Bid[], histories: History[]): Case<Bids> {
       }
       return found;
     },
-    forgeries: FORGERIES,
-    mustOccur: [
-      ...FORGERIES.map(([topic]) => topic).filter((topic) => topic !== "null stamp"),
-      "picks with a stronger unknown",
-      "picks with conflict true",
-    ],
+    forgeries,
+    mustOccur: [...forgeries.map(([topic]) => topic), "picks with a stronger unknown", "picks with conflict true"],
   };
 }

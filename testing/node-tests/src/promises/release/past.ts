@@ -1,8 +1,7 @@
-import type { Change, Event, Op } from "../api.js";
+import type { Event } from "../api.js";
 import { hashed, normalise, typeOf } from "../identifiers.js";
-import { times } from "../random.js";
 import { type History, resultsOf } from "../record/history.js";
-import { ALIAS } from "./regulars.js";
+import { PLACEHOLDER } from "../record/traffic.js";
 
 /** Values that each hold from a position on. */
 class Timelines<Value> {
@@ -24,6 +23,10 @@ class Timelines<Value> {
     return line[low - 1]?.[1];
   }
 
+  positions(key: string): number[] {
+    return (this.lines.get(key) ?? []).map(([position]) => position);
+  }
+
   keys(): string[] {
     return [...this.lines.keys()];
   }
@@ -35,10 +38,18 @@ export function keyOf(identifier: string): string {
   return typeOf(stored) === "email" ? hashed(stored) : stored;
 }
 
+function nameOf({ id, identifiers }: Event): string {
+  const valid = identifiers.filter((identifier) => identifier !== PLACEHOLDER);
+  return JSON.stringify([id, [...new Set(valid.map(keyOf))].sort()]);
+}
+
 /** A tenant's profiles at every position, from its change feed. The model has checked that feed against the log. */
 export class Past {
-  private readonly splits: Change[];
-  private readonly events: { position: number; op: Op; ts: number; keys: string[] }[];
+  /** The position of the policy entry that brought this release's rules, or 0 if the tenant began with them. */
+  readonly upgradedAt: number;
+  private readonly losses = new Timelines<true>();
+  private readonly firstOfLink = new Map<string, number>();
+  private readonly latest = new Timelines<number>();
   private readonly owners = new Timelines<{ id: string; spelling: string } | undefined>();
   private readonly everIn = new Map<string, Set<string>>();
   private readonly versions = new Timelines<number>();
@@ -46,8 +57,15 @@ export class Past {
   private readonly perhapsSeen = new Timelines<number>();
   private readonly received = new Timelines<number>();
 
-  constructor({ changes, log, exchanges }: History) {
-    for (const { position, to, moved, removed = [] } of changes) {
+  constructor(
+    { changes, log, exchanges }: History,
+    readonly isUpgraded: boolean,
+  ) {
+    this.upgradedAt = isUpgraded ? (log.findLast(({ op }) => op === "policy")?.position ?? 0) : 0;
+    for (const { position, kind, from, to, moved, removed = [] } of changes) {
+      for (const id of kind === "split" ? from : []) {
+        this.losses.set(id, position, true);
+      }
       for (const identifier of removed) {
         this.owners.set(keyOf(identifier), position, undefined);
       }
@@ -59,12 +77,6 @@ export class Past {
         this.versions.set(id, position, position);
       }
     }
-    this.splits = changes.filter(({ kind }) => kind === "split");
-    this.events = log.flatMap((entry) =>
-      entry.op === "policy"
-        ? []
-        : [{ position: entry.position, op: entry.op, ts: entry.ts, keys: entry.identifiers.map(keyOf) }],
-    );
     // A repair has no time of receipt, and comes after the entry before it.
     let last = 0;
     const receipts = log.map(({ position, received_at: time }) => {
@@ -79,6 +91,10 @@ export class Past {
     const results = exchanges.flatMap(resultsOf);
     const applied = new Set(results.filter(({ status }) => status === "applied").map(({ position }) => position));
     for (const entry of log.filter((each) => each.op !== "policy")) {
+      this.latest.set("", entry.position, Math.max(entry.ts, this.latestTime(entry.position)));
+      if (entry.op === "link" && !this.firstOfLink.has(nameOf(entry))) {
+        this.firstOfLink.set(nameOf(entry), entry.position);
+      }
       const isSighting = entry.op === "link" && applied.has(entry.position);
       for (const key of entry.identifiers.map(keyOf)) {
         for (const seen of isSighting ? [this.surelySeen, this.perhapsSeen] : [this.perhapsSeen]) {
@@ -106,28 +122,26 @@ export class Past {
     return this.owned(this.owners.keys(), position);
   }
 
-  /** Whether in that stretch of the log its ID changed, and a profile that it was in split. */
-  mayHavePassedOn(identifier: string, after: number, until: number): boolean {
-    const ids = new Set(times(until - after + 1, (step) => this.profileOf(identifier, after + step)));
-    const isItsOwn = ({ position, from }: Change) =>
-      position > after && position <= until && from.some((id) => ids.has(id));
-    return ids.size > 1 && this.splits.some(isItsOwn);
+  /** The identifier's profile just before each event, up to that position, that changed its ID or split the profile. */
+  formerProfiles(identifier: string, position: number): { end: number; members(): string[] }[] {
+    const moves = this.owners.positions(keyOf(identifier));
+    const ids = new Set(moves.map((move) => this.profileOf(identifier, move) ?? ""));
+    const splits = [...ids].flatMap((id) =>
+      this.losses.positions(id).filter((split) => this.profileOf(identifier, split - 1) === id),
+    );
+    return [...new Set([...moves.slice(1), ...splits])]
+      .filter((end) => end <= position)
+      .map((end) => ({ end, members: () => this.membersOf(this.profileOf(identifier, end - 1) ?? "", end - 1) }));
   }
 
-  /**
-   * Whether a pair of the link can be stale. That takes an unlink, or an alias's second pair, which keeps only its mark. Either
-   * mark is the time of an earlier event, and stops no newer link.
-   */
-  mayBeStale(link: Event, before: number): boolean {
-    const named = new Set(link.identifiers.map(keyOf));
-    const earlier = this.events.flatMap(({ position, op, ts, keys }) => {
-      const shared = position < before ? keys.filter((key) => named.has(key)) : [];
-      const [hasPair, hasAlias] = [shared.length > 1, shared.some((key) => typeOf(key) === ALIAS)];
-      return hasPair || hasAlias ? [{ op, isAliasPair: hasPair && hasAlias, isAsNew: ts >= (link.ts ?? 0) }] : [];
-    });
-    return earlier.some(({ op }) => op === "unlink")
-      ? earlier.some(({ isAsNew }) => isAsNew)
-      : earlier.some(({ op, isAliasPair, isAsNew }) => op === "link" && isAliasPair && isAsNew);
+  /** The highest time of any event up to that position. */
+  latestTime(position: number): number {
+    return this.latest.at("", position) ?? 0;
+  }
+
+  /** Whether a link with its ID and identifiers lies before that position. */
+  hasComeBefore(link: Event, position: number): boolean {
+    return link.id !== undefined && (this.firstOfLink.get(nameOf(link)) ?? position) < position;
   }
 
   /** The highest position whose event had been received by that time. */

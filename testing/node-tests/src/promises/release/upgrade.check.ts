@@ -35,6 +35,7 @@ test("four nodes of the last release are upgraded under load, and fail meanwhile
     await trial.addTenant("old-spread", { partitions: 4 }, withRepeats(crowd())),
     await trial.addTenant("old-giant", { partitions: 2, max_profile_size: 10_000 }, lobes(), 600),
   ];
+  const upgraded = tenants.map(({ tenant }) => tenant);
   await nodes.ask("/v1/tenants/steady-whole", { method: "PUT", body: {} });
   await nodes.ask("/v1/tenants/steady-spread", { method: "PUT", body: { partitions: 3 } });
   const firehose = new Firehose(nodes, ["steady-whole", "steady-spread"], { cookies: 1, padding: 0 });
@@ -103,6 +104,6 @@ test("four nodes of the last release are upgraded under load, and fail meanwhile
   const record = await firehose.record();
   const histories = await trial.conclude(["calls that had to be served", "giants split"]);
   await hear(context, trial, firehoseCase(record, []));
-  await hear(context, trial, bidsCase(bidders.bids, histories));
+  await hear(context, trial, bidsCase(bidders.bids, histories, upgraded));
   await hear(context, trial, auditCase(audit));
 });
