@@ -48,7 +48,7 @@ export class Past {
   /** The position of the policy entry that brought this release's rules, or 0 if the tenant began with them. */
   readonly upgradedAt: number;
   private readonly losses = new Timelines<true>();
-  private readonly firstOfLink = new Map<string, number>();
+  private readonly deliveries = new Map<string, { position: number; ts: number }[]>();
   private readonly latest = new Timelines<number>();
   private readonly owners = new Timelines<{ id: string; spelling: string } | undefined>();
   private readonly everIn = new Map<string, Set<string>>();
@@ -92,8 +92,8 @@ export class Past {
     const applied = new Set(results.filter(({ status }) => status === "applied").map(({ position }) => position));
     for (const entry of log.filter((each) => each.op !== "policy")) {
       this.latest.set("", entry.position, Math.max(entry.ts, this.latestTime(entry.position)));
-      if (entry.op === "link" && !this.firstOfLink.has(nameOf(entry))) {
-        this.firstOfLink.set(nameOf(entry), entry.position);
+      if (entry.op === "link" && entry.id) {
+        this.deliveries.set(nameOf(entry), [...(this.deliveries.get(nameOf(entry)) ?? []), entry]);
       }
       const isSighting = entry.op === "link" && applied.has(entry.position);
       for (const key of entry.identifiers.map(keyOf)) {
@@ -139,9 +139,9 @@ export class Past {
     return this.latest.at("", position) ?? 0;
   }
 
-  /** Whether a link with its ID and identifiers lies before that position. */
-  hasComeBefore(link: Event, position: number): boolean {
-    return link.id !== undefined && (this.firstOfLink.get(nameOf(link)) ?? position) < position;
+  /** Whether a link with its ID and identifiers, but another time, lies before that position. */
+  hasNewTime(link: Event, position: number): boolean {
+    return (this.deliveries.get(nameOf(link)) ?? []).some((each) => each.position < position && each.ts !== link.ts);
   }
 
   /** The highest position whose event had been received by that time. */

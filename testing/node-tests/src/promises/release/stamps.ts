@@ -22,7 +22,7 @@ export function judgeStamp(found: Findings, past: Past, link: Event, result: Res
   const ts = link.ts ?? 0;
 
   if (id === null) {
-    const since = past.hasComeBefore(link, position) ? 0 : ts;
+    const since = past.hasNewTime(link, position) ? 0 : ts;
     const earlier = past.formerProfiles(wanted, position).filter(({ end }) => past.latestTime(end) >= since);
     const hasLeftAnybody = earlier.length >= HOLDERS_MAX || earlier.some(({ members }) => members().some(hasGone));
     // The last release kept no holders, and these links are dated before the upgrade.

@@ -28,6 +28,10 @@ public final class FormerHolders {
 
     FormerHolders() {}
 
+    public boolean hasAny(int member) {
+        return lists.of(member).length > 0;
+    }
+
     /** Whether the member was held at this time, or later, by somebody who is not in its profile now. */
     public boolean hasLeftOneSince(Profile profile, int member, long ts) {
         long[] list = lists.of(member);

@@ -90,18 +90,32 @@ final class Stamper {
     }
 
     private boolean hasPassedOn(Profile profile, int member, EventCursor link) {
-        return (hasLeftAHolder(profile, member, link) || mayHaveLeftOneUnnoted(profile, member, link))
+        return (hasLeftAHolderSince(profile, member, link.ts())
+                        || mayHaveLeftOneUnnoted(profile, member, link)
+                        || mayBeFromAnothersTime(profile, member, link))
                 && isWithAnotherPerson(profile, member);
     }
 
-    /** A link that is resent under its ID may have been given a new time. */
-    private boolean hasLeftAHolder(Profile profile, int member, EventCursor link) {
-        if (!profile.formerHolders().hasLeftOneSince(profile, member, Marks.NONE)) {
+    private boolean hasLeftAHolderSince(Profile profile, int member, long ts) {
+        work.addEdgesSeen(profile.formerHolders().hasAny(member) ? profile.size() : 0);
+        return profile.formerHolders().hasLeftOneSince(profile, member, ts);
+    }
+
+    /** A link that is resent under its ID with a new time may be of any time. Its identifier may even have been removed since. */
+    private boolean mayBeFromAnothersTime(Profile profile, int member, EventCursor link) {
+        if (!link.hasId()) {
             return false;
         }
-        work.addEdgesSeen(profile.size() + RecentLinks.PER_LANE);
-        return profile.formerHolders().hasLeftOneSince(profile, member, link.ts())
-                || home.recentLinks().isResent(link);
+        byte[] array = profile.members().array();
+        int offset = profile.members().offset(member);
+        boolean mayHaveReturned = home.mayRemove()
+                && (home.horizons().of(array, offset) != Marks.NONE
+                        || home.erasures().floorOf(array, offset) != null);
+        if (!mayHaveReturned && !hasLeftAHolderSince(profile, member, Marks.NONE)) {
+            return false;
+        }
+        work.addEdgesSeen(RecentLinks.PER_LANE);
+        return home.recentLinks().isResentWithNewTime(link);
     }
 
     /** Earlier editions kept no holders, but a member that has changed hands has partners outside, or has met two people. */

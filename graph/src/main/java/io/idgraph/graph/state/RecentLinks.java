@@ -30,6 +30,12 @@ public final class RecentLinks {
     /** From the seventh edition, the hash of a link that came as confirmed has this bit flipped. */
     private static final long CONFIRMED = Long.MIN_VALUE;
 
+    /** From the seventh edition, a remainder of the link's time stands in for the low bits, which only chose the lane. */
+    private static final long TIME = LANES_MAX - 1;
+
+    /** A prime, so that times in whole seconds have all remainders. */
+    private static final int TIME_MODULUS = 4093;
+
     private final Slice kept;
     private final Keys keys;
     private final Counters counters;
@@ -41,6 +47,8 @@ public final class RecentLinks {
     // Never stored: how often the last link is here, and how often as confirmed. 0 until somebody asks.
     private int copies;
     private int confirmedCopies;
+    private boolean hasOtherTime;
+    private long timeBits;
 
     RecentLinks(Slice kept, Counters counters) {
         this.kept = kept;
@@ -62,8 +70,10 @@ public final class RecentLinks {
         long hash = hashOf(event);
         int lane = (int) hash & (places.length - 1);
         int place = places[lane];
-        boolean isConfirmed = event.is(Flags.CONFIRMED) && edition.isAtLeast(Edition.SEVENTH);
-        LittleEndian.putLong(openBlocks, lane * BLOCK_BYTES + openBytes(lane), isConfirmed ? hash ^ CONFIRMED : hash);
+        boolean isSeventh = edition.isAtLeast(Edition.SEVENTH);
+        timeBits = isSeventh ? TIME : 0;
+        long entry = withTime(hash, event) ^ (isSeventh && event.is(Flags.CONFIRMED) ? CONFIRMED : 0);
+        LittleEndian.putLong(openBlocks, lane * BLOCK_BYTES + openBytes(lane), entry);
         places[lane] = (place + 1) & (PER_LANE - 1);
         if (openBytes(lane) == 0) {
             kept.putRecord(BLOCKS, keyOf(lane, place / PER_BLOCK), openBlocks, lane * BLOCK_BYTES, BLOCK_BYTES);
@@ -77,13 +87,15 @@ public final class RecentLinks {
         }
         if (copies == 0) {
             confirmedCopies = 0;
+            hasOtherTime = false;
             long hash = hashOf(event);
+            long entry = withTime(hash, event);
             int lane = (int) hash & (places.length - 1);
-            countIn(lane, hash);
+            countIn(lane, entry);
             // It stays in the lane that it had before the tenant grew.
             while (lane >= LANES_MIN) {
                 lane -= Integer.highestOneBit(lane);
-                countIn(lane, hash);
+                countIn(lane, entry);
             }
         }
         return copies > 1;
@@ -92,6 +104,11 @@ public final class RecentLinks {
     /** The same for a confirmed link: whether it had come as confirmed before. */
     public boolean isResentConfirmation(EventCursor event) {
         return isResent(event) && confirmedCopies > 1;
+    }
+
+    /** The same: whether it had come with another time. One such link in {@link #TIME_MODULUS} goes unnoticed. */
+    public boolean isResentWithNewTime(EventCursor event) {
+        return isResent(event) && hasOtherTime;
     }
 
     long bytes() {
@@ -128,9 +145,10 @@ public final class RecentLinks {
     private void countIn(ByteReader block, long hash) {
         while (block.hasMore()) {
             long difference = block.i64() ^ hash;
-            if ((difference & ~CONFIRMED) == 0) {
+            if ((difference & ~(CONFIRMED | timeBits)) == 0) {
                 copies++;
-                confirmedCopies += difference == 0 ? 0 : 1;
+                confirmedCopies += (difference & CONFIRMED) == 0 ? 0 : 1;
+                hasOtherTime |= (difference & timeBits) != 0;
             }
         }
     }
@@ -146,6 +164,10 @@ public final class RecentLinks {
 
     private long hashOf(EventCursor link) {
         return keys.hash(link.array(), link.idOffset(), link.identifierOffset(link.identifierCount()));
+    }
+
+    private long withTime(long hash, EventCursor link) {
+        return (hash & ~timeBits) | (Math.floorMod(link.ts(), TIME_MODULUS) & timeBits);
     }
 
     private long keyOf(int lane, int block) {

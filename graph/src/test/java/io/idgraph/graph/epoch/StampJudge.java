@@ -9,6 +9,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Ranking;
 import io.idgraph.graph.profile.FormerHolders;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.profile.Standing;
 import io.idgraph.graph.result.Outcomes;
@@ -34,6 +35,7 @@ final class StampJudge {
     private final Map<Identifier, Integer> lives = new HashMap<>();
 
     private long latestTs;
+    private long latestLinkTs;
 
     private record Life(Identifier identifier, int number) {}
 
@@ -43,15 +45,16 @@ final class StampJudge {
     /**
      * The graph after an event.
      *
-     * @param isBackdated whether its sender dated the event before one that had come already
+     * @param ts its own, or for an op that the system sends, no less than that of any sure link before it
      */
-    private record Moment(long latestTs, boolean isBackdated, Map<Life, Seen> profiles) {}
+    private record Moment(long latestTs, long ts, Map<Life, Seen> profiles) {}
 
     /** A link, and the moments at which it happened and was first delivered. */
     static final class Sighting {
         private final Event link;
         private final int happened;
         private int delivered = -1;
+        private boolean hasHadNewTime;
 
         private Sighting(Event link, int happened) {
             this.link = link;
@@ -70,7 +73,7 @@ final class StampJudge {
     StampJudge(LocalTenant tenant, List<Identifier> world) {
         this.tenant = tenant;
         this.world = world.stream().map(Identifier::canonical).toList();
-        past.add(new Moment(0, false, Map.of()));
+        past.add(new Moment(0, 0, Map.of()));
     }
 
     Sighting sight(Event link) {
@@ -78,8 +81,9 @@ final class StampJudge {
     }
 
     void watch(Event event) {
-        boolean isBackdated = event.ts() < latestTs
-                && Set.of(Op.LINK, Op.RELEASE, Op.UNLINK, Op.ERASE).contains(event.op());
+        boolean isDated = Set.of(Op.LINK, Op.RELEASE, Op.UNLINK, Op.ERASE).contains(event.op());
+        long ts = isDated ? event.ts() : Math.max(event.ts(), latestLinkTs);
+        latestLinkTs = event.op().sees() && !event.is(Flags.UNSURE) ? Math.max(latestLinkTs, ts) : latestLinkTs;
         latestTs = Math.max(latestTs, event.ts());
         List<ProfileView> found =
                 tenant.read(reads -> reads.resolve(world, true)).profiles();
@@ -94,12 +98,13 @@ final class StampJudge {
                 profiles.put(lifeOf(world.get(i)), new Seen(view.id(), view.version(), people));
             }
         }
-        past.add(new Moment(latestTs, isBackdated, profiles));
+        past.add(new Moment(latestTs, ts, profiles));
     }
 
     /** For the event that was watched last. Returns what kind of case each stamp was. */
     List<String> judge(Sighting sighting, Event sent, Outcomes outcomes, String story) {
         Event link = EventBatch.of(List.of(sent)).events().getFirst();
+        sighting.hasHadNewTime |= link.ts() != sighting.link.ts();
         List<Identifier> named = link.identifiers();
         Ranking ranking = Ranking.of(tenant.home.policy());
         Identifier best = Collections.min(named, ranking);
@@ -140,8 +145,10 @@ final class StampJudge {
                     .isFalse();
             return sighting.happened == past.size() - 2 ? "new" : "late";
         }
-        long ts = link.id() != null && sighting.wasDelivered() ? Long.MIN_VALUE : link.ts();
-        assertThat(isWithAnotherPerson(lead) && hasLeftAnybodySince(lead, ts))
+        boolean mayHaveLeft = sighting.hasHadNewTime
+                ? mayHaveReturned(named) || hasLeftAnybodySince(lead, Long.MIN_VALUE)
+                : hasLeftAnybodySince(lead, link.ts());
+        assertThat(isWithAnotherPerson(lead) && mayHaveLeft)
                 .as("%s, though it has not passed on", what)
                 .isTrue();
         return hasPassedOn(sighting, lead) ? "passed on" : "may have passed on";
@@ -150,7 +157,12 @@ final class StampJudge {
     /** The ID of the person that it was with then leads elsewhere now, and it is with another. */
     private boolean hasPassedOn(Sighting sighting, Life lead) {
         int then = sighting.wasDelivered() ? sighting.delivered : sighting.happened;
-        Seen hers = past.get(then).profiles.get(lead);
+        Seen hers = past.get(then).profiles.entrySet().stream()
+                .filter(each -> each.getKey().identifier.equals(lead.identifier))
+                .filter(each -> sighting.wasDelivered() || each.getKey().equals(lead))
+                .map(Map.Entry::getValue)
+                .findAny()
+                .orElse(null);
         if (hers == null
                 || hers.people.values().stream().noneMatch(each -> each.isAbove(Standing.BROWSER))
                 || (!sighting.wasDelivered() && isOutOfOrder(sighting, lead))) {
@@ -163,10 +175,12 @@ final class StampJudge {
 
     /** Only its time tells when a link that comes for the first time happened. */
     private boolean isOutOfOrder(Sighting sighting, Life lead) {
-        return changesOfId(lead, sighting.happened).anyMatch(moment -> {
-            Moment after = past.get(moment);
-            return after.isBackdated || after.latestTs < sighting.link.ts();
-        });
+        return changesOfId(lead, sighting.happened).anyMatch(moment -> past.get(moment).ts < sighting.link.ts());
+    }
+
+    private boolean mayHaveReturned(Identifier named) {
+        return tenant.home.horizons().of(named.packed(), 0) != Marks.NONE
+                || tenant.home.erasures().floorOf(named.packed(), 0) != null;
     }
 
     private boolean isWithAnotherPerson(Life lead) {

@@ -53,7 +53,7 @@ abstract class StampFixture {
     }
 
     String link(String... identifiers) {
-        return op("link", identifiers).replaceFirst("id:'\\w+', ", "");
+        return op("link", identifiers);
     }
 
     /** An hour apart, so that an erasure keeps no later link out. */

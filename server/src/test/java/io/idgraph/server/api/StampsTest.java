@@ -82,6 +82,15 @@ class StampsTest extends StampFixture {
     }
 
     @Test
+    void soIfOneKeepsOnlyItsId() {
+        String hers = link(PHONE);
+        send(link("login:ann", PHONE), hers, op("unlink", "login:ann", PHONE), link("login:bob", PHONE));
+
+        assertThat(idsOf(hers.replaceFirst("ts:\\d+", "ts:" + time.addAndGet(1_000))))
+                .containsOnlyNulls();
+    }
+
+    @Test
     void soAfterHolds() {
         String hers = link(PHONE, "cookie:c");
         send(link("login:ann", PHONE), hers, op("hold", "login:ann", PHONE), op("hold", PHONE, "cookie:c"));
