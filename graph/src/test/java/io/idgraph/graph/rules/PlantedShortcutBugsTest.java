@@ -20,6 +20,7 @@ class PlantedShortcutBugsTest {
                         classes,
                         LookAheadTest.class,
                         LookalikeEventsTest.class,
+                        Class.forName("io.idgraph.graph.epoch.StampPropertiesTest"),
                         Class.forName("io.idgraph.graph.identifier.UsualIdentifiersTest")))
                 .isInstanceOf(AssertionError.class);
     }
