@@ -28,6 +28,25 @@ after a restart: see [the bug](bugs/entries-exhaust-the-heap.md).
 - A giant counts as an object without holes, cached or not, and links are still refused before giants fill half of the heap. So
   they leave it only after splits, repair or a restart with a smaller heap.
 
+## What it costs
+
+Microseconds for one link to a random profile, as the best of five rounds of `Rules.decide` on a busy machine. Each cell has two
+runs. The small cache is 20 MiB, for a million cookies of 36 characters.
+
+| Members | Link | 0.6.0 | All cached | Small cache |
+|---|---|---|---|---|
+| 5 | repeat | 0.47, 0.48 | 0.49, 0.51 | 0.47, 0.54 |
+| 5 | new | 1.8, 1.8 | 1.7, 1.7 | 1.7, 1.3 |
+| 55 | repeat | 1.2, 1.4 | 1.2, 1.5 | 1.1, 1.0 |
+| 55 | new | 3.5, 3.8 | 3.5, 4.0 | 3.3, 3.5 |
+| 100 | repeat | 2.9, 2.7 | 2.7, 2.7 | 18, 15 |
+| 100 | new | 5.1, 4.4 | 5.0, 4.9 | 25, 26 |
+| 900 | repeat | 5.8, 5.0 | 3.8, 4.8 | 122, 133 |
+| 900 | new | 5.6, 4.4 | 5.7, 4.3 | 151, 162 |
+
+0.6.0 refused links once such profiles took half of the heap. The cache holds up to a quarter, so between the two this release is
+slower, and beyond them it goes on.
+
 ## Wrong guesses
 
 - The first cache shed its excess only when something new came in. The property test showed that the profiles of the last event
@@ -36,3 +55,6 @@ after a restart: see [the bug](bugs/entries-exhaust-the-heap.md).
   and the difference would have counted as heap for ever. They are now summed directly.
 - Small changes to the counts broke `aStarThatGrewInOneBurstCanBeBlocked`, which had passed only by where its last batch happened
   to end. So links now count against the block reserve from their admission (`UnweighedLinks`).
+- Profiles were not all that a log can put on the heap. A search for the rest found [the blocklist](bugs/blocklist-exhausts-the-heap.md).
+- A giant first counted with its arrays' real slack. With 250,000 identifiers of 500 bytes, one link grew an array by 40 MB, which took
+  the tenant's room for retractions at a stroke. The identifiers now count with the usual slack.

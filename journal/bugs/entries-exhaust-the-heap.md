@@ -9,4 +9,5 @@
 - **Fix.** Objects are [a bounded cache](../profile-cache.md), and long records lie off the heap. No format changed.
 - **Cost.** A profile that is not cached is decoded for each use, and encoded again after a write. An event does not pause while
   other paused events pin over a quarter of the cache.
-- **Tests.** `HeapBudgetTest`, which failed before the fix, and `HeapShareTest`.
+- **Tests.** `HeapBudgetTest`, which failed before the fix, and `HeapShareTest`. The directories on which real 0.6.0 nodes died of
+  the links and of the cuts both opened, with the right counts and equal replicas.

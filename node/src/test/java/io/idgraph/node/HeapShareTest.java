@@ -107,6 +107,18 @@ class HeapShareTest {
         }
     }
 
+    @Test
+    void aBlocklistTakesNoHeap() {
+        TenantEntry tenant = cluster.put("shop", 1);
+        int count = (int) (2 * HEAP_BYTES / cookie(0).length());
+        for (int first = 0; first < count; first += 2_000) {
+            int from = first;
+            cluster.write("n0", tenant, events(2_000, i -> operator(Op.BLOCK, "b", 1, cookie(from + i))));
+        }
+
+        assertThat(cluster.node("n0").graphBudgetTaken()).isLessThan(MEMORY_BYTES / 2);
+    }
+
     private long mostOnHeapWhile(TenantEntry tenant, List<Event> events) {
         var saved = cluster.service("n0").write(tenant, "", EventBatch.of(events));
         long most = 0;

@@ -63,7 +63,7 @@ public final class Digests {
         if (home != null) {
             digest.add(home.rules().giants(), from, to);
             if (from == 0) {
-                home.rules().chunksBesideGiants().forEach(digest::add);
+                home.rules().forEachChunkBesideGiants(digest::add);
             }
         }
         Tally before = of(round);

@@ -243,9 +243,7 @@ public final class HomeOwnership {
 
     /** The part of {@link #bytes} that lies in tables, outside the Java heap. */
     public long bytesOffHeap() {
-        return home == null
-                ? 0
-                : home.rules().giants().bytes() - home.rules().giants().heapBytes();
+        return home == null ? 0 : home.rules().bytesOffHeap();
     }
 
     public void close() {

@@ -141,7 +141,7 @@ public final class End implements Party {
 
     public boolean isBlockedIn(Home home) {
         // A blocked identifier is alone in its profile, which spares most ends the search.
-        return profile().size() == 1 && home.blocklist().isBlocked(array, offset, length);
+        return profile().size() == 1 && home.blocklist().isBlocked(key, array, offset, length);
     }
 
     /** Whether the event spells an email otherwise than its profile does. */

@@ -144,7 +144,7 @@ public final class Merger {
                 home.erasures().noteCreated(end.array, end.offset);
             }
             if (HashedEmails.isAddress(end.array, end.offset)) {
-                home.blocklist().learnAddress(end.array, end.offset, end.length);
+                home.blocklist().learnAddress(end.key, end.array, end.offset, end.length);
             }
         } else if (end.differsFromMember()) {
             learnAddress(end);
@@ -161,7 +161,7 @@ public final class Merger {
         work.addBytes(end.profile().members().byteSize());
         end.profile().respell(end.member, end.array, end.offset, end.length);
         end.draft().lineage.gainAddress(end.identifier());
-        home.blocklist().learnAddress(end.array, end.offset, end.length);
+        home.blocklist().learnAddress(end.key, end.array, end.offset, end.length);
         home.busiestHubs().rename(end.profile().age(end.member), end.identifier());
     }
 

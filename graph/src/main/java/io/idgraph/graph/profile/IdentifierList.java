@@ -137,6 +137,12 @@ public final class IdentifierList {
         return ABSENT;
     }
 
+    /** Whether {@link #indexOf} would find the listed identifier for the other one. */
+    public static boolean isAnySpelling(Keys keys, byte[] listed, int at, byte[] array, int offset, int length) {
+        return PackedIdentifier.isAt(listed, at, array, offset, length)
+                || isOtherSpelling(keys, listed, at, array, offset);
+    }
+
     /** Appends an identifier that is not in the list, and returns its number. */
     public int add(byte[] array, int offset, int length) {
         reserve(1, length);
@@ -271,15 +277,16 @@ public final class IdentifierList {
     }
 
     private boolean isOtherSpelling(int number, byte[] array, int offset) {
-        return Fingerprint.isAt(array, offset)
-                ? hasFingerprint(number, Fingerprint.of(keys, Identifier.at(array, offset)))
-                : HashedEmails.areAddressAndHash(bytes, offsets[number], array, offset);
+        return !isHole(number) && isOtherSpelling(keys, bytes, offsets[number], array, offset);
     }
 
-    private boolean hasFingerprint(int number, Fingerprint fingerprint) {
-        return !isHole(number)
-                && hash(number) == fingerprint.key()
-                && Fingerprint.of(keys, get(number)).equals(fingerprint);
+    private static boolean isOtherSpelling(Keys keys, byte[] listed, int at, byte[] array, int offset) {
+        if (!Fingerprint.isAt(array, offset)) {
+            return HashedEmails.areAddressAndHash(listed, at, array, offset);
+        }
+        Fingerprint asked = Fingerprint.of(keys, Identifier.at(array, offset));
+        return keys.identifier(listed, at, PackedIdentifier.length(listed, at)) == asked.key()
+                && Fingerprint.of(keys, Identifier.at(listed, at)).equals(asked);
     }
 
     private void prepareNextIndex(int[] cells) {

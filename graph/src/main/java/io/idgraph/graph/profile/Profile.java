@@ -441,10 +441,13 @@ public final class Profile implements LargeRecord, Tally {
                 + holds.listBytes();
     }
 
-    /** Unpacking closes the holes. */
+    /** Unpacking closes the holes. Long identifiers count with their usual slack, or one link could take all the room. */
     @Override
     public long reservedBytes() {
-        return members.size() > GIANT_ABOVE || packedBytes() > QUICKLY_UNPACKED_BYTES_MAX ? withoutHoles(bytes()) : 0;
+        if (members.size() <= GIANT_ABOVE && packedBytes() <= QUICKLY_UNPACKED_BYTES_MAX) {
+            return 0;
+        }
+        return withoutHoles(bytes() - members.array().length + Growth.withUsualSlack(members.byteSize()));
     }
 
     public Weighing weighing() {

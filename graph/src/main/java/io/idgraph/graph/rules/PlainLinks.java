@@ -110,7 +110,7 @@ final class PlainLinks {
             handles[i] = found == 0 ? Slice.NO_HANDLE : candidates.getLong(0);
             if (kinds[i] == Kind.OTHER
                     || found > 1
-                    || home.blocklist().lists(array, offset, link.identifierLength(i))
+                    || home.blocklist().lists(keys[i], array, offset, link.identifierLength(i))
                     || (home.mayRemove() && mayHaveBeenRemoved(home, keys[i], array, offset))) {
                 return false;
             }

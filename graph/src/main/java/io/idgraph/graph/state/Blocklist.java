@@ -3,13 +3,15 @@ package io.idgraph.graph.state;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.state.BlockEntries.Entry;
 import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,34 +29,27 @@ public final class Blocklist {
     private static final int DATED = 2;
     private static final int MAY_BE_A_CUSTOMERS = 4;
 
-    // Every list shares these until its first entry, since most tenants never have one.
-    private static final IdentifierList NO_IDENTIFIERS = new IdentifierList(new Keys(0), 0, 0);
-    private static final LongArrayList NO_NUMBERS = new LongArrayList(0);
+    // Every list shares this until its first entry, since most tenants never have one.
     private static final BitSet NO_BITS = new BitSet(0);
 
     private final Keys keys;
-    private IdentifierList identifiers = NO_IDENTIFIERS;
-    /** Of entries that are spelt as hashes. Respelling one in place would move all the later ones. */
-    private IdentifierList addresses = NO_IDENTIFIERS;
-    /** For each entry, the position at which its last block began. 0 under earlier editions of the rules. */
-    private LongArrayList blockPositions = NO_NUMBERS;
-    /** For each entry, the highest time that a block has had since then, or 0. */
-    private LongArrayList blockTimes = NO_NUMBERS;
+    private final Memory memory;
+    private @Nullable BlockEntries entries;
+    private int size;
 
     private BitSet blocked = NO_BITS;
     private BitSet everUnblocked = NO_BITS;
     private BitSet suspected = NO_BITS;
     private BitSet mayBeACustomers = NO_BITS;
 
-    /** Asked for every new identifier, and a cache miss away in the list. */
-    private boolean isEmpty = true;
-
-    Blocklist(Keys keys) {
+    Blocklist(Keys keys, Memory memory) {
         this.keys = keys;
+        this.memory = memory;
     }
 
     public boolean isBlocked(Identifier identifier) {
-        return isBlocked(identifier.packed(), 0, identifier.packed().length);
+        int number = numberOf(identifier);
+        return number != IdentifierList.ABSENT && blocked.get(number);
     }
 
     /** The number of the first blocked identifier at or after this number, or -1. */
@@ -63,15 +58,13 @@ public final class Blocklist {
     }
 
     public Identifier get(int number) {
-        Identifier listed = identifiers.get(number);
-        int address = addresses.size() == 0 ? IdentifierList.ABSENT : addresses.indexOf(listed);
-        return address == IdentifierList.ABSENT ? listed : addresses.get(address);
+        return entry(number).identifier();
     }
 
     /** The position at which the identifier's last block began, whether or not it has been lifted. */
     public long lastBlockOf(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
-        return number == IdentifierList.ABSENT ? NO_BLOCK : blockPositions.getLong(number);
+        int number = numberOf(identifier);
+        return number == IdentifierList.ABSENT ? NO_BLOCK : entry(number).position();
     }
 
     /** The first few hubs that have passed a threshold and wait for their block. */
@@ -80,17 +73,17 @@ public final class Blocklist {
     }
 
     boolean isEmpty() {
-        return isEmpty;
+        return entries == null;
     }
 
-    public boolean isBlocked(byte[] array, int offset, int length) {
-        int number = isEmpty ? IdentifierList.ABSENT : identifiers.indexOf(array, offset, length);
+    public boolean isBlocked(long key, byte[] array, int offset, int length) {
+        int number = numberOf(key, array, offset, length);
         return number != IdentifierList.ABSENT && blocked.get(number);
     }
 
     /** Whether the identifier has ever been blocked, suspected or vouched for. */
-    public boolean lists(byte[] array, int offset, int length) {
-        return !isEmpty && identifiers.indexOf(array, offset, length) != IdentifierList.ABSENT;
+    public boolean lists(long key, byte[] array, int offset, int length) {
+        return numberOf(key, array, offset, length) != IdentifierList.ABSENT;
     }
 
     boolean hasSuspects() {
@@ -99,7 +92,7 @@ public final class Blocklist {
 
     /** False if the identifier is blocked or suspected already, or if an operator has vouched for it. */
     public boolean maySuspect(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
+        int number = numberOf(identifier);
         return number == IdentifierList.ABSENT
                 || !(blocked.get(number) || everUnblocked.get(number) || suspected.get(number));
     }
@@ -111,12 +104,12 @@ public final class Blocklist {
 
     /** Whether the identifier is neither blocked nor vouched for by an operator. */
     public boolean mayBeBlocked(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
+        int number = numberOf(identifier);
         return number == IdentifierList.ABSENT || !(blocked.get(number) || everUnblocked.get(number));
     }
 
     public void acquit(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
+        int number = numberOf(identifier);
         if (number != IdentifierList.ABSENT) {
             suspected.clear(number);
         }
@@ -135,12 +128,13 @@ public final class Blocklist {
     /** Also remembers which block this is, and its time. */
     public void block(Identifier identifier, long position, long ts) {
         int number = numberToEdit(identifier);
-        if (!blocked.get(number)) {
-            blockPositions.set(number, position);
-            blockTimes.set(number, 0);
+        Entry last = entry(number);
+        if (blocked.get(number)) {
+            entries().replace(number, new Entry(last.identifier(), last.position(), Math.max(last.time(), ts)));
+        } else {
+            entries().replace(number, new Entry(last.identifier(), position, Math.max(0, ts)));
             mayBeACustomers.clear(number);
         }
-        blockTimes.set(number, Math.max(blockTimes.getLong(number), ts));
         block(identifier);
     }
 
@@ -151,7 +145,7 @@ public final class Blocklist {
     }
 
     public boolean mayBeACustomers(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
+        int number = numberOf(identifier);
         return number != IdentifierList.ABSENT && mayBeACustomers.get(number);
     }
 
@@ -169,11 +163,12 @@ public final class Blocklist {
     }
 
     private boolean isBlockedAfter(Identifier identifier, long ts, long upgradedAt) {
-        int number = identifiers.indexOf(identifier);
+        int number = numberOf(identifier);
         if (number == IdentifierList.ABSENT || !blocked.get(number)) {
             return false;
         }
-        long since = Math.max(blockTimes.getLong(number), blockPositions.getLong(number) == 0 ? upgradedAt : 0);
+        Entry last = entry(number);
+        long since = Math.max(last.time(), last.position() == 0 ? upgradedAt : 0);
         return since > Math.max(ts, 0);
     }
 
@@ -185,32 +180,36 @@ public final class Blocklist {
     }
 
     /** Lists an email by its address from now on, if it is listed at all. */
-    public void learnAddress(byte[] array, int offset, int length) {
-        int number = isEmpty ? IdentifierList.ABSENT : identifiers.indexOf(array, offset, length);
+    public void learnAddress(long key, byte[] array, int offset, int length) {
+        int number = numberOf(key, array, offset, length);
         if (number != IdentifierList.ABSENT && get(number).kind() != Kind.EMAIL) {
-            addresses.add(array, offset, length);
+            Entry ofHash = entry(number);
+            entries().replace(number, new Entry(Identifier.at(array, offset), ofHash.position(), ofHash.time()));
         }
     }
 
     public int size() {
-        return identifiers.slots();
+        return size;
     }
 
+    /** Nearly all of it is outside the Java heap. */
     long bytes() {
-        return identifiers.heapBytes() + addresses.heapBytes() + 2L * Long.BYTES * blockTimes.elements().length;
+        return entries == null ? 0 : entries.bytes();
+    }
+
+    void close() {
+        if (entries != null) {
+            entries.clear();
+        }
     }
 
     /** Writes the entries in a range of numbers, for {@link #readMore}. */
     public void writeTo(ByteWriter out, int from, int to) {
         for (int number = from; number < to; number++) {
-            if (identifiers.isHole(number)) { // The others keep their numbers.
-                new Fingerprint(number, 0).asIdentifier().writeTo(out);
-            } else if (addresses.size() == 0) {
-                out.raw(identifiers.array(), identifiers.offset(number), identifiers.length(number));
-            } else {
-                get(number).writeTo(out);
-            }
-            writeEntry(number, out);
+            Entry entry = entries().get(number);
+            entry = entry == null ? new Entry(holeAt(number), 0, 0) : entry;
+            entry.identifier().writeTo(out);
+            writeEntry(number, entry, out);
         }
     }
 
@@ -222,21 +221,15 @@ public final class Blocklist {
 
     /** Takes an identifier off the list, and returns its entry for {@link #put}, or null if it has none. */
     byte @Nullable [] take(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
+        int number = numberOf(identifier);
         if (number == IdentifierList.ABSENT) {
             return null;
         }
         suspected.clear(number); // The pairs that made it a suspect go with it.
         ByteWriter entry = new ByteWriter();
-        writeEntry(number, entry);
-        int address = addresses.indexOf(identifier);
-        if (address != IdentifierList.ABSENT) {
-            addresses.remove(address);
-        }
-        identifiers.remove(number);
+        writeEntry(number, entry(number), entry);
+        entries().remove(number, identifier);
         Stream.of(blocked, everUnblocked, mayBeACustomers).forEach(set -> set.clear(number));
-        blockPositions.set(number, 0);
-        blockTimes.set(number, 0);
         return entry.toBytes();
     }
 
@@ -247,48 +240,68 @@ public final class Blocklist {
 
     /** For an identifier that is not listed. */
     void put(Identifier identifier, ByteReader entry) {
-        int number = add(identifier);
+        int number = nextNumber();
         blocked.set(number, entry.bool());
         everUnblocked.set(number, entry.bool());
         int flags = entry.u8();
         suspected.set(number, (flags & SUSPECTED) != 0);
         mayBeACustomers.set(number, (flags & MAY_BE_A_CUSTOMERS) != 0);
-        if ((flags & DATED) != 0) {
-            blockPositions.set(number, entry.varint());
-            blockTimes.set(number, entry.zigzag());
+        boolean dated = (flags & DATED) != 0;
+        if (!Fingerprint.isAt(identifier.packed(), 0) || !identifier.equals(holeAt(number))) {
+            entries().add(number, new Entry(identifier, dated ? entry.varint() : 0, dated ? entry.zigzag() : 0));
         }
     }
 
-    private void writeEntry(int number, ByteWriter out) {
-        boolean dated = blockPositions.getLong(number) != 0 || blockTimes.getLong(number) != 0;
+    /** Stands in a checkpoint for an entry that was taken, so that the others keep their numbers. */
+    private static Identifier holeAt(int number) {
+        return new Fingerprint(number, 0).asIdentifier();
+    }
+
+    private void writeEntry(int number, Entry entry, ByteWriter out) {
+        boolean dated = entry.position() != 0 || entry.time() != 0;
         out.bool(blocked.get(number)).bool(everUnblocked.get(number));
         out.u8((suspected.get(number) ? SUSPECTED : 0)
                 | (dated ? DATED : 0)
                 | (mayBeACustomers.get(number) ? MAY_BE_A_CUSTOMERS : 0));
         if (dated) {
-            out.varint(blockPositions.getLong(number)).zigzag(blockTimes.getLong(number));
+            out.varint(entry.position()).zigzag(entry.time());
         }
     }
 
-    private int numberToEdit(Identifier identifier) {
-        int number = identifiers.indexOf(identifier);
-        return number != IdentifierList.ABSENT ? number : add(identifier);
+    private int numberOf(Identifier identifier) {
+        byte[] packed = identifier.packed();
+        return isEmpty() ? IdentifierList.ABSENT : numberOf(keys.identifier(packed), packed, 0, packed.length);
     }
 
-    private int add(Identifier identifier) {
-        if (isEmpty) {
-            identifiers = new IdentifierList(keys, 0, 0);
-            addresses = new IdentifierList(keys, 0, 0);
-            blockPositions = new LongArrayList(0);
-            blockTimes = new LongArrayList(0);
+    private int numberOf(long key, byte[] array, int offset, int length) {
+        return entries == null ? IdentifierList.ABSENT : entries.numberOf(key, array, offset, length);
+    }
+
+    private int numberToEdit(Identifier identifier) {
+        int number = numberOf(identifier);
+        if (number == IdentifierList.ABSENT) {
+            number = nextNumber();
+            entries().add(number, new Entry(identifier, 0, 0));
+        }
+        return number;
+    }
+
+    private int nextNumber() {
+        if (entries == null) {
+            entries = new BlockEntries(keys, memory);
             blocked = new BitSet(0);
             everUnblocked = new BitSet(0);
             suspected = new BitSet(0);
             mayBeACustomers = new BitSet(0);
         }
-        blockPositions.add(0);
-        blockTimes.add(0);
-        isEmpty = false;
-        return identifiers.add(identifier.packed(), 0, identifier.packed().length);
+        return size++;
+    }
+
+    private Entry entry(int number) {
+        return Objects.requireNonNull(entries().get(number));
+    }
+
+    private BlockEntries entries() {
+        return Objects.requireNonNull(entries);
     }
 }

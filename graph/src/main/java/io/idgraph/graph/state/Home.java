@@ -18,10 +18,9 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a tenant's state that is never spread: what any event may need, and the giant profiles. */
@@ -58,6 +57,7 @@ public final class Home implements AutoCloseable {
     /** Never stored: above 0 while links that looked like repeats to the look-ahead are often none. */
     public int wrongGuesses;
 
+    private final Memory memory;
     private final Slice giants;
     private final Blocklist blocklist;
     private final Erasures erasures;
@@ -88,8 +88,9 @@ public final class Home implements AutoCloseable {
     public Home(Keys keys, Memory memory, Policy atFirst) {
         follow(atFirst);
         this.keys = keys;
+        this.memory = memory;
         giants = Slice.forGiants(keys, memory);
-        blocklist = new Blocklist(keys);
+        blocklist = new Blocklist(keys, memory);
         erasures = new Erasures(giants, counters, blocklist);
         eventTimes = new EventTimes(giants);
         recentLinks = new RecentLinks(giants, counters);
@@ -368,34 +369,27 @@ public final class Home implements AutoCloseable {
 
     /** The state at this moment, in chunks that must reach {@link #restore} of an empty home in the same order. */
     public Scan scan() {
-        return new HomeScan(new ArrayDeque<>(chunksBesideGiants()), giants.scan());
+        return new HomeScan(memory, this::forEachChunkBesideGiants, giants);
     }
 
     /** All of its state that is not in {@link #giants}, as a checkpoint has it. */
-    public List<byte[]> chunksBesideGiants() {
+    public void forEachChunkBesideGiants(Consumer<byte[]> ready) {
         if (isMidEvent()) {
             throw new IllegalStateException("an event is half done");
         }
-        List<byte[]> ready = new ArrayList<>();
-        ready.add(summary());
-        ready.add(chunkOf(lookupCoverage));
+        ready.accept(summary());
+        ready.accept(chunkOf(lookupCoverage));
         if (!refillOfLargest.isBlank()) {
-            ready.add(refillOfLargest
+            ready.accept(refillOfLargest
                     .writeTo(new ByteWriter().constant(Chunk.REFILL))
                     .toBytes());
         }
         for (int from = 0; from < blocklist.size(); from += BLOCKLIST_ENTRIES_PER_CHUNK) {
             ByteWriter out = new ByteWriter().constant(Chunk.BLOCKLIST);
             blocklist.writeTo(out, from, Math.min(blocklist.size(), from + BLOCKLIST_ENTRIES_PER_CHUNK));
-            ready.add(out.toBytes());
+            ready.accept(out.toBytes());
         }
-        List<ByteWriter> tasks = new ArrayList<>();
-        repairs.writeTo(() -> {
-            tasks.add(new ByteWriter().constant(Chunk.REPAIRS));
-            return tasks.getLast();
-        });
-        tasks.forEach(chunk -> ready.add(chunk.toBytes()));
-        return ready;
+        repairs.writeTo(() -> new ByteWriter().constant(Chunk.REPAIRS), chunk -> ready.accept(chunk.toBytes()));
     }
 
     /** Replaces the coverage that the earlier chunks of a {@link #scan} gave. */
@@ -433,9 +427,15 @@ public final class Home implements AutoCloseable {
                 + busiestHubs.bytes();
     }
 
+    /** The part of {@link #bytes} that lies in tables, outside the Java heap. */
+    public long bytesOffHeap() {
+        return giants.bytes() - giants.heapBytes() + blocklist.bytes();
+    }
+
     @Override
     public void close() {
         spareGiant.drop();
+        blocklist.close();
         giants.close();
     }
 

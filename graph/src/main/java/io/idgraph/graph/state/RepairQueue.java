@@ -3,6 +3,7 @@ package io.idgraph.graph.state;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What automatic repair has yet to look at, apart from the hubs, which wait in the {@link Blocklist}. */
@@ -69,10 +70,12 @@ public final class RepairQueue {
     }
 
     /** Writes all but the former repairs, in parts for {@link #readMore}. */
-    void writeTo(Supplier<ByteWriter> nextChunk) {
+    void writeTo(Supplier<ByteWriter> nextChunk, Consumer<ByteWriter> taker) {
         for (TaskList list : List.of(parts, retries)) {
             for (long from = list.done(); list.end() > 0 && from <= list.end(); from += TASKS_PER_CHUNK) {
-                list.writeTo(nextChunk.get().bool(list.equals(parts)), from, from + TASKS_PER_CHUNK);
+                ByteWriter chunk = nextChunk.get().bool(list.equals(parts));
+                list.writeTo(chunk, from, from + TASKS_PER_CHUNK);
+                taker.accept(chunk);
             }
         }
     }

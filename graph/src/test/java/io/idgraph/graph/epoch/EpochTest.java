@@ -108,9 +108,9 @@ class EpochTest extends EpochFixture {
                 disturb();
             }
             assertSameAsOneSlice("seed " + seed);
-            assertThat(spread.home.chunksBesideGiants())
+            assertThat(LocalTenant.chunksBesideGiants(spread.home))
                     .as("seed %d", seed)
-                    .containsExactlyElementsOf(home.chunksBesideGiants());
+                    .containsExactlyElementsOf(LocalTenant.chunksBesideGiants(home));
             settledRepeats += spread.settledRepeats;
             spread.close();
         }

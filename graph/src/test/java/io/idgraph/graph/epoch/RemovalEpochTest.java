@@ -7,6 +7,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Counts;
+import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.sweep.ConcealSearch;
 import io.idgraph.graph.table.Keys;
 import java.util.ArrayList;
@@ -53,9 +54,9 @@ class RemovalEpochTest extends EpochFixture {
                 disturb();
             }
             assertSameAsOneSlice("seed " + seed);
-            assertThat(spread.home.chunksBesideGiants())
+            assertThat(LocalTenant.chunksBesideGiants(spread.home))
                     .as("seed %d", seed)
-                    .containsExactlyElementsOf(home.chunksBesideGiants());
+                    .containsExactlyElementsOf(LocalTenant.chunksBesideGiants(home));
             settledRepeats += spread.settledRepeats;
             removed += home.counters().removedIdentifiers;
             spread.close();
@@ -103,9 +104,9 @@ class RemovalEpochTest extends EpochFixture {
                 disturb();
             }
             assertSameAsOneSlice("seed " + seed);
-            assertThat(spread.home.chunksBesideGiants())
+            assertThat(LocalTenant.chunksBesideGiants(spread.home))
                     .as("seed %d", seed)
-                    .containsExactlyElementsOf(home.chunksBesideGiants());
+                    .containsExactlyElementsOf(LocalTenant.chunksBesideGiants(home));
             spread.close();
             assertThat(spread.memory.usedBytes()).isZero();
         }

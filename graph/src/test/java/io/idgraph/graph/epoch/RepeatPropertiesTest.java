@@ -144,7 +144,8 @@ class RepeatPropertiesTest extends EpochFixture {
     @AfterEach
     void theCachesHaveChangedNothing() {
         assertSameAsOneSlice("spread");
-        assertThat(spread.home.chunksBesideGiants()).containsExactlyElementsOf(home.chunksBesideGiants());
+        assertThat(LocalTenant.chunksBesideGiants(spread.home))
+                .containsExactlyElementsOf(LocalTenant.chunksBesideGiants(home));
         assertThat(ofCached.results).isEqualTo(expected.results);
         assertThat(SliceContent.of(cached.slice)).isEqualTo(SliceContent.of(whole));
     }

@@ -13,6 +13,7 @@ import io.idgraph.graph.policy.WeakJoins;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Identifiers;
 import java.lang.management.ManagementFactory;
@@ -108,6 +109,23 @@ class BoundedCostTest {
 
         assertThat(restored.slice.heapBytes()).isZero();
         assertThat(restored.seen("cookie:7")).isEqualTo(2);
+    }
+
+    @Test
+    void aLongBlocklistStaysOffTheHeapEvenInACheckpoint() {
+        var memory = new Memory();
+        LocalTenant own = new LocalTenant(tenant.keys, memory);
+        IntStream.range(0, 10_000).forEach(i -> own.apply(LocalTenant.event(Op.BLOCK, "b", 1, KIOSK + i)));
+        own.apply(LocalTenant.event(Op.ERASE, "e", 2, KIOSK + 7));
+        long before = memory.usedBytes();
+
+        try (Scan _ = own.home.scan()) {
+            assertThat(memory.usedBytes() - before).isGreaterThan(100_000);
+        }
+
+        assertThat(memory.usedBytes()).isEqualTo(before);
+        assertThat(own.home.bytes() - own.home.bytesOffHeap()).isLessThan(50_000);
+        assertThat(own.restoredCopy().state()).isEqualTo(own.state());
     }
 
     private void assertTurnsAreShort(Stream<Event> events) {

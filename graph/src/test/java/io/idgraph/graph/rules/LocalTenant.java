@@ -295,6 +295,12 @@ public final class LocalTenant {
         slice.close();
     }
 
+    public static List<byte[]> chunksBesideGiants(Home home) {
+        List<byte[]> chunks = new ArrayList<>();
+        home.forEachChunkBesideGiants(chunks::add);
+        return chunks;
+    }
+
     public static void drain(Scan scan, Consumer<byte[]> taker) {
         try (scan) {
             for (byte[] chunk = scan.next(); chunk != null; chunk = scan.next()) {

@@ -160,7 +160,7 @@ class RowsTest {
         for (TenantReplica tenant : replica.shard.tenants()) {
             var digest = new RangeDigest();
             digest.add(tenant.slice().records(), 0, Keys.END);
-            tenant.ownership().require().rules().chunksBesideGiants().forEach(digest::add);
+            tenant.ownership().require().rules().forEachChunkBesideGiants(digest::add);
             digests.add(digest.value());
         }
         return digests;
