@@ -21,17 +21,21 @@ These were reasoned through against the rules. Only the last was built.
 
 ## What is sent
 
-Anchors of groups with times go first, alone and at their own times. The members are then looked up, and each gives one event.
+Anchors of groups with times go first, alone and at their own times. The members are then looked up, and give these events.
 
 | The member is | Event |
 |---|---|
 | New, and the anchor stands | The pair, `unsure`, at the member's time |
 | New, and the anchor is missing | The pair, no later than the anchor's time, so that its floor or suppression applies |
-| In the anchor's profile, or in one that a retraction parts from it | The member alone |
-| In another profile, or the alias | The pair, at the earliest time that the horizons let pass. That is no news to a held pair |
+| In the anchor's profile, in one that a retraction parts from it, or held with the anchor | The member alone |
+| In another profile, or the alias | The pair, at the earliest time that the horizons let pass. That is no news to a held pair. Then the member alone |
 
 `--confirmed` keeps the row's time for emails and phones, since the user vouches for those pairs. A tenant that was empty is asked only
 for anchors. A write key can ask nothing, so it gets the second line throughout.
+
+A model that tested the first version found three faults. A member in another profile lost its own sighting, and so expired early.
+A horizon could make the earliest time newer than a held pair's mark, so the anchor's held pairs are now read where that can happen.
+And `--confirmed` confirmed cookies, which is news at any time.
 
 `POST T/retractions` is the walk that `subject` makes, for 1,000 identifiers and with a cursor. Nodes exchange no new message for it.
 
@@ -51,4 +55,11 @@ Both gave the same report. The groups' sizes had a long tail, and none was refus
 
 ## What is left
 
-Two groups that share a new identifier can still connect two parted profiles, as two live links could.
+These act as a live link would:
+
+- Two groups that share a new identifier can connect two parted profiles.
+- A new pair is judged by the rules even if another pair between its profiles is held. It must be: a login and an email that a shared
+  cookie could not join are just what the table adds.
+- An identifier that the tenant lacks joins the anchor, even if its pair with another member was retracted in advance. Finding that
+  would take a walk of all retractions for every thousand new identifiers.
+- With a write key, a held pair is tried again if both of its rows are newer than its mark.

@@ -48,6 +48,11 @@ final class ImportProgress implements Table {
     }
 
     @Override
+    public boolean wasAddition() {
+        return table.wasAddition();
+    }
+
+    @Override
     public double fractionRead() {
         return table.fractionRead();
     }

@@ -144,6 +144,24 @@ final class ImportTenants {
             }
 
             @Override
+            public boolean mayBeginAnotherName() {
+                return existing == null
+                        || existing.stream().anyMatch(other -> other.startsWith(name) && !other.equals(name));
+            }
+
+            // One page has all of a person's, and a hub's pairs are held in any case.
+            @Override
+            public List<String> heldWith(String identifier) {
+                return client().tenant(name)
+                        .call(Request.get("held").with("identifier", identifier).with("limit", LOOKUPS_PER_CALL))
+                        .path("held")
+                        .valueStream()
+                        .flatMap(hold -> textsOf(hold.path("pair")).stream())
+                        .filter(end -> !end.equals(identifier))
+                        .toList();
+            }
+
+            @Override
             public List<List<String>> retractedPairs(List<String> identifiers) {
                 try {
                     return client().tenant(name).retractions(identifiers).stream()

@@ -10,6 +10,12 @@ public interface Destination extends Known {
     /** Whether it had no identifier before the import. */
     boolean wasEmpty();
 
+    /** Whether its name is the start of another tenant's, or the key cannot tell. */
+    boolean mayBeginAnotherName();
+
+    /** The other ends of its held pairs. Any thread may ask. */
+    List<String> heldWith(String identifier);
+
     /** Of up to {@link #LOOKUPS_PER_CALL} identifiers. */
     List<List<String>> retractedPairs(List<String> identifiers);
 }

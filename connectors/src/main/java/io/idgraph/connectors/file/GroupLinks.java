@@ -6,6 +6,7 @@ import io.idgraph.connectors.file.GroupedRows.Placed;
 import io.idgraph.connectors.file.OldProfile.Member;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.profile.Standing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,17 +16,21 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The links that bring in old profiles, each as a star around its anchor. A row says when one identifier was last seen, and
- * not when any pair was. So no pair may undo an erasure, a retraction or a hold, which a newer sighting would.
+ * not when any pair was. So no pair may undo an erasure or a retraction, or be tried again, as by a newer sighting.
  *
- * <p>A group gives as many rows whatever its tenant answers, since {@link Importer} may read them twice.
+ * <p>Apart from additions, a group gives as many rows whatever its tenant answers, since {@link Importer} may read them twice.
  */
 public final class GroupLinks implements Table {
     /** A search for retractions reads all that the tenant has, so it should serve many groups. */
     private static final int IDENTIFIERS_AT_ONCE = 10_000;
+
+    private static final int CALLS_AT_ONCE = 8;
 
     private final GroupedRows groups;
     private final Function<String, Destination> tenants;
@@ -33,6 +38,7 @@ public final class GroupLinks implements Table {
     private final boolean areAnchors;
     private final Queue<Placed> rows = new ArrayDeque<>();
     private String part = "";
+    private boolean wasAddition;
 
     private GroupLinks(
             GroupedRows groups, Function<String, Destination> tenants, boolean isConfirmed, boolean areAnchors) {
@@ -65,6 +71,11 @@ public final class GroupLinks implements Table {
     }
 
     @Override
+    public boolean wasAddition() {
+        return wasAddition;
+    }
+
+    @Override
     public double fractionRead() {
         return groups.fractionRead();
     }
@@ -82,6 +93,7 @@ public final class GroupLinks implements Table {
             next = rows.poll();
         }
         part = next.part();
+        wasAddition = next.isAddition();
         return next.row();
     }
 
@@ -113,9 +125,33 @@ public final class GroupLinks implements Table {
         Map<String, Profile> profiles =
                 tenant.profilesOf(asked.stream().flatMap(List::stream).toList(), false);
         var partings = new Partings(asked, profiles, tenant);
+        Map<String, List<String>> held = some.stream()
+                .filter(group -> mayTryAgain(group, profiles))
+                .map(group -> group.members().getFirst().text())
+                .distinct()
+                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, anchor -> Map.entry(anchor, tenant.heldWith(anchor))))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
         for (OldProfile group : some) {
-            new Star(group, profiles, partings).addAll();
+            new Star(
+                            group,
+                            profiles,
+                            partings,
+                            held.getOrDefault(group.members().getFirst().text(), List.of()))
+                    .addAll();
         }
+    }
+
+    /** Only a horizon can make the earliest time of a pair later than its mark. */
+    private static boolean mayTryAgain(OldProfile group, Map<String, Profile> profiles) {
+        Member anchor = group.members().getFirst();
+        Profile own = profiles.get(anchor.text());
+        return own != null
+                && group.members().stream().anyMatch(member -> {
+                    Profile its = profiles.get(member.text());
+                    return its != null
+                            && !its.profileId().equals(own.profileId())
+                            && Math.max(group.cutOffOf(member), group.cutOffOf(anchor)) > 0;
+                });
     }
 
     private static List<String> anchorIfOutlived(OldProfile group) {
@@ -130,12 +166,14 @@ public final class GroupLinks implements Table {
         private final Member anchor;
         private final Map<String, Profile> profiles;
         private final Partings partings;
+        private final List<String> heldWithAnchor;
         private final @Nullable Profile own;
 
         /** The IDs of the tenant's profiles that the star may merge. */
         private final Set<String> joined = new HashSet<>();
 
-        Star(OldProfile group, Map<String, Profile> profiles, Partings partings) {
+        Star(OldProfile group, Map<String, Profile> profiles, Partings partings, List<String> heldWithAnchor) {
+            this.heldWithAnchor = heldWithAnchor;
             this.group = group;
             this.profiles = profiles;
             this.partings = partings;
@@ -178,10 +216,13 @@ public final class GroupLinks implements Table {
                 // An anchor that the tenant lacks may be erased, and only a later time than its own could bring it
                 // back.
                 addPair(member, member.text(), own != null ? member.ts() : Math.min(member.ts(), anchor.ts()));
-            } else if (isOwn(its)) {
+            } else if (isOwn(its) || heldWithAnchor.contains(member.text())) {
                 addSighting(group, member);
             } else {
                 addPair(member, member.text(), earliest(member, group.cutOffOf(member)));
+                if (member.ts() > 0) {
+                    addLink(group, member, Event.link(member.ts(), member.text()), true);
+                }
             }
             if (its != null) {
                 joined.add(its.profileId());
@@ -204,16 +245,21 @@ public final class GroupLinks implements Table {
         }
 
         private void addPair(Member source, String other, long ts) {
-            var link = new Event("link", null, ts, List.of(anchor.text(), other), isConfirmed ? Boolean.TRUE : null);
-            addLink(group, source, ts > 0 ? link.asUnsure() : link);
+            // A first confirmation is news at any time, and the user has vouched for no browser or alias.
+            boolean confirms = isConfirmed
+                    && !source.equals(anchor)
+                    && source.identifier() != null
+                    && group.standingOf(source).isAbove(Standing.BROWSER);
+            var link = new Event("link", null, ts, List.of(anchor.text(), other), confirms ? Boolean.TRUE : null);
+            addLink(group, source, ts > 0 ? link.asUnsure() : link, false);
         }
     }
 
     private void addSighting(OldProfile group, Member member) {
-        addLink(group, member, Event.link(member.ts(), member.text()));
+        addLink(group, member, Event.link(member.ts(), member.text()), false);
     }
 
-    private void addLink(OldProfile group, Member source, Event link) {
-        rows.add(new Placed(source.part(), new Row.Link(source.line(), group.tenant, link)));
+    private void addLink(OldProfile group, Member source, Event link, boolean isAddition) {
+        rows.add(new Placed(source.part(), new Row.Link(source.line(), group.tenant, link), isAddition));
     }
 }

@@ -46,7 +46,11 @@ public final class GroupedRows implements Closeable {
             Map<String, Long> cutOffs) {}
 
     /** A row to send, and the part that it stems from. */
-    record Placed(String part, Row row) {}
+    record Placed(String part, Row row, boolean isAddition) {
+        Placed(String part, Row row) {
+            this(part, row, false);
+        }
+    }
 
     private record OfTenant(
             int number, String name, long keyBits, Terms terms, Normaliser normaliser, GroupSurvey survey) {}

@@ -108,7 +108,7 @@ public final class Importer {
         long number = 0;
         for (Row row = rows.next(); row != null; row = rows.next()) {
             Lane lane = lanes.computeIfAbsent(row.tenant(), _ -> new Lane());
-            if (++number % ROWS_BETWEEN_SWEEPS == 0) {
+            if (!rows.wasAddition() && ++number % ROWS_BETWEEN_SWEEPS == 0) {
                 lanes.values().forEach(this::reportFinished);
             }
             boolean isDue = isFirst ? number < lane.putOffFrom : number >= lane.putOffFrom;

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +51,7 @@ public final class LastRows implements Table {
     private final Table table;
     private final Normaliser normaliser = new Normaliser(null);
     private final Map<String, Doubt> byPart = new LinkedHashMap<>();
-    private final Set<String> tenantsNamed = new HashSet<>();
-    private boolean isJudged;
+    private final Map<String, Boolean> mayBeCutByTenant = new HashMap<>();
 
     public LastRows(Table table) {
         this.table = table;
@@ -68,19 +66,12 @@ public final class LastRows implements Table {
     @Override
     public @Nullable Row next() throws IOException {
         Row row = table.next();
-        if (!(row instanceof Row.Link link)) {
-            return row;
-        }
-        tenantsNamed.add(link.tenant());
-        if (link.openEnd() == Row.OpenEnd.NONE) {
+        if (!(row instanceof Row.Link link) || link.openEnd() == Row.OpenEnd.NONE) {
             return row;
         }
         if (link.openEnd() == Row.OpenEnd.TENANT) {
-            boolean beginsAnother = isJudged
-                    && tenantsNamed.stream()
-                            .anyMatch(name -> name.startsWith(link.tenant()) && !name.equals(link.tenant()));
-            return beginsAnother
-                    ? new Row.Unusable(link.line(), problem(link.tenant(), "as another tenant's name begins"))
+            return mayBeCutByTenant.computeIfAbsent(link.tenant(), _ -> false)
+                    ? new Row.Unusable(link.line(), problem(link.tenant(), "which may begin another tenant's name"))
                     : row;
         }
         Doubt doubt = byPart.computeIfAbsent(table.partName(), _ -> doubtAbout(link));
@@ -93,7 +84,7 @@ public final class LastRows implements Table {
      * @param tenants by {@link Row#tenant}
      */
     public void judge(Function<String, Destination> tenants) throws IOException {
-        isJudged = true;
+        mayBeCutByTenant.replaceAll((name, _) -> tenants.apply(name).mayBeginAnotherName());
         if (byPart.isEmpty()) {
             return;
         }

@@ -7,6 +7,11 @@ public interface Table extends Rows {
     /** The {@link Part#name} of the row that was read last. */
     String partName();
 
+    /** Whether the row that was read last only adds to the one before it. Another pass may give other such rows. */
+    default boolean wasAddition() {
+        return false;
+    }
+
     /** About how much has been read since the last rewind, from 0 to 1. */
     @Override
     double fractionRead();

@@ -278,6 +278,19 @@ class GroupedRowsTest {
     }
 
     @Test
+    void aMemberOfAnotherProfileKeepsItsSightingAndIsNotTriedAgain() throws IOException {
+        header = "ts,value,id";
+        typeColumn = null;
+        cutOffs = Map.of("cookie", 1700000000005L);
+        tenant.profiles.addAll(List.of(List.of("login:u"), List.of("cookie:c")));
+        List<String> rows = List.of(",login:u,7", "1700000000009,cookie:c,7");
+        assertThat(read(rows)).containsExactly("login:u", "login:u cookie:c @1700000000005", "cookie:c @1700000000009");
+
+        tenant.held.put("login:u", List.of("cookie:c"));
+        assertThat(read(rows)).containsExactly("login:u", "cookie:c @1700000000009");
+    }
+
+    @Test
     void theAnchorIsWhatExpiresLast() throws IOException {
         header = "ts,value,id";
         typeColumn = null;

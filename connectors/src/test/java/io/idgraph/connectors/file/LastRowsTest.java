@@ -35,8 +35,6 @@ class LastRowsTest {
                 "login,email/bob,bob@x.co/cy,bob@x.co                | true",
                 "login,email/bob,bob@x.co/bob,bob@x.co               | false",
                 "login,email/ada,ada@x.co/ada,ada@x.co               | false",
-                "login,brand/7,shop2/8,shop                          | true",
-                "login,brand/7,shop/8,shop2                          | false",
                 "id,value/1,login:ada/1,email:ada@x.co               | true",
                 "id,value/1,login:eve/1,email:ada@x.co               | false",
                 "id,value/1,email:bob@x.co/2,login:cy/2,email:bob@x.co | true",
@@ -55,6 +53,14 @@ class LastRowsTest {
 
         assertThat(holdsLastRowOf("login,email/ada,ada@x.com")).isTrue();
         assertThat(holdsLastRowOf("login,email/ada,ada@x.com/")).isFalse();
+    }
+
+    @Test
+    void orIfItMayBeAnotherTenants() throws IOException {
+        assertThat(holdsLastRowOf("login,brand/7,shop")).isFalse();
+
+        tenant.beginsAnotherName = true;
+        assertThat(holdsLastRowOf("login,brand/7,shop")).isTrue();
     }
 
     @Test

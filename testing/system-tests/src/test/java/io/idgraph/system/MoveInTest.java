@@ -118,7 +118,8 @@ class MoveInTest {
                 Event.link(later, "cookie:bobs")));
         String more = "B2,device,strangers,%1$d\nB2,cookie,bobs,%1$d\nB2,cookie,new,%1$d\n";
 
-        importing((table + more).formatted(later), "-t", name, "--alias=legacy").succeeded();
+        importing((table + more).formatted(later), "-t", name, "--alias=legacy", "--confirmed")
+                .succeeded();
 
         assertThat(tenant.resolveAll(List.of("login:ann", "legacy:B1", "legacy:B4"), false))
                 .allMatch(Optional::isEmpty);
