@@ -4,7 +4,7 @@ A restore took the absence of evidence for proof that it had every erasure, and 
 rule, in `LostErasures`. Without an archive, or at any sign of missing erasures, it needs consent. Otherwise it succeeds, and says
 from when to send erasures again.
 
-The options below were reasoned through. Only those in bold were built.
+The options in bold were kept. The others were only reasoned through, unless it says otherwise.
 
 ## An erasure that the archive never got
 
@@ -17,7 +17,8 @@ answer, or the operator, can know.
 | Ask for consent at every restore | Operators would learn to give it always |
 | Let every request with an erasure wait | A stream with one erasure in each batch would go at the archive's pace |
 | **Let a request of only erasures wait a second, and answer `archived`** | Those that come during a save share the next. Once a save is overdue, none waits |
-| Also wait for the extent, so that a lost object shows | Five more calls for each erasure, one of which writes a record of all tenants. The printed time covers that case |
+| Say `archived` once its removals are saved | Built first. If that one object was then lost, the person came back although the answer had said `true` |
+| **Also wait for the extent, so that a lost object shows** | Five more calls, one of which writes a record of all tenants. One is under way at a time, for all tenants |
 
 ## The printed time
 

@@ -10,6 +10,7 @@ range in the metadata.
 
 **Fix.** Each row group is read to its end, and a column must have as many values as its group has rows. A named range counts as
 a column, and stops the import if it would be read. Computing its values was rejected: Arrow keeps the metadata when a table is
-sorted or split, so the numbers could go to the wrong people. There is no cost.
+sorted or split, so the numbers could go to the wrong people. There is no cost. A model that tested the fix found that it refused
+metadata with Python's `NaN`, which is now read (`pandas-attrs`).
 
 **Tests.** `ParquetRowsTest`, with `arrow-no-total`, and `stopsAtIdsThatPandasLeftOutOfTheRows`.

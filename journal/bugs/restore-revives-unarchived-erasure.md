@@ -10,7 +10,7 @@
 | `--keep-keys` or `--yes` alone restored from an archive that its cluster had left | Those consents are about keys and events. Found by reading | It needs `--accept-lost-erasures` |
 | `tenant recover --yes` without an archive, for a home that had gone back | No folder, so no flaw. Found by reading | The same |
 
-**Cost.** A request of only erasures waits for a listing and a write of the archive, and at most 1.25 seconds. Before level 4 it
+**Cost.** A request of only erasures waits for seven calls to the archive, and at most 1.25 seconds. Before level 4 it
 does not wait, and says `false`.
 
 **Tests.** `ArchivedErasureTest`, `LostEndOfRemovalsTest`, `LeftArchiveTest`, `AcceptedLossTest` and `RestoreCommandTest`. The

@@ -37,6 +37,9 @@ pd.options.future.infer_string = False
 frame = people.drop_columns("tags").to_pandas(types_mapper={pa.int64(): pd.Int64Dtype()}.get)
 frame.astype({"email": object}).to_parquet(here / "fastparquet-lz4.parquet", engine="fastparquet", compression="lz4")
 
+frame.attrs["mean"] = float("nan")
+frame.to_parquet(here / "pandas-attrs.parquet")
+
 empty = people
 for name, kind in ("device_id", pa.float64()), ("phone", pa.list_(pa.string())), ("cookie", pa.timestamp("us")):
     empty = empty.append_column(name, pa.nulls(3, kind))

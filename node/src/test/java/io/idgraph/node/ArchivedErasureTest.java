@@ -41,6 +41,22 @@ class ArchivedErasureTest {
     }
 
     @Test
+    void andIfItsObjectIsLostTheRestoreNeedsConsent() {
+        assertThat(isArchived(erase("bob"))).contains(true);
+
+        RestoreFixture heir = source.elsewhere();
+        ArchiveScenes.objects(heir, "/removals/").forEach(heir.store()::lose);
+        assertThat(heir.failureOf(ArchiveScenes.withYes(ALL))).contains("--accept-lost-erasures");
+    }
+
+    @Test
+    void soItDoesNotCountAsArchivedBeforeTheExtentHasIt() {
+        source.store().refuse(name -> name.contains("/extents/"));
+
+        assertThat(isArchived(erase("bob"))).contains(false);
+    }
+
+    @Test
     void manyAtOnceShareTheirObjects() {
         List<Long> positions =
                 IntStream.range(0, 20).mapToObj(i -> erase("person" + i)).toList();

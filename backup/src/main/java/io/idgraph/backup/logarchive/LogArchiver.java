@@ -31,7 +31,7 @@ public final class LogArchiver {
     private static final long RETRY_MILLIS = 1_000;
     private static final long BEHIND_MILLIS = 30_000;
     /** Bounds the heap that objects take while the store hangs. */
-    private static final int UPLOADS_MAX = 8;
+    static final int UPLOADS_MAX = 8;
 
     private final LeaderContext context;
     private final Shards shards;
@@ -68,7 +68,7 @@ public final class LogArchiver {
             Optional.ofNullable(turns.get(address.shard())).ifPresent(Turn::hurry);
             return CompletableFuture.completedFuture(new ByteWriter().varint(through));
         });
-        context.loop().every(TICK_MILLIS, this::tick);
+        context.loop().every(TICK_MILLIS, this::tick); context.loop().every(TICK_MILLIS, new StalledShards(context, shards, archives)::tick);
     }
 
     /** Asks a former home whether this folder of the archive has its part of the tenant's log, and hurries it. */

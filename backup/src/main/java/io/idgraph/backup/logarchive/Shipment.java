@@ -1,5 +1,6 @@
 package io.idgraph.backup.logarchive;
 
+import java.util.function.Supplier;
 import io.idgraph.backup.archive.Archives;
 import io.idgraph.backup.archive.Fence;
 import io.idgraph.backup.archive.HistoryMark;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes the oldest unarchived records of one shard to the archive as one object, and then commits that they are there. */
 final class Shipment {
     private static final int BYTES_WANTED = 4 << 20;
-    private static final long UNCONFIRMED_MILLIS_MAX = 20_000;
+    static final long UNCONFIRMED_MILLIS_MAX = 20_000;
 
     private final LeaderContext context;
     private final Shard shard;
@@ -58,17 +59,24 @@ final class Shipment {
 
     /** Gives whether the object was full, so that more may be waiting. */
     CompletableFuture<Boolean> send() {
-        Int2LongMap droppedBefore = new Int2LongOpenHashMap(log.droppedThrough());
+        return gather().thenCompose(_ -> upload(this::confirmUnpurged)).thenCompose(this::commit).thenApply(_ -> isFull());
+    }
+
+    /** For a replica whose shard has lost its leader. Nothing can be committed, so the next leader sends these again. */
+    CompletableFuture<?> sendWithoutLeader() {
+        return gather().thenCompose(_ -> upload(() ->
+                shard.group().stalenessMillis() > UNCONFIRMED_MILLIS_MAX || hasPurgedRecords()
+                        ? CompletableFuture.failedFuture(ServiceException.tryOtherNode())
+                        : CompletableFuture.completedFuture(null)));
+    }
+
+    private CompletableFuture<Void> gather() { Int2LongMap droppedBefore = new Int2LongOpenHashMap(log.droppedThrough());
         return log.visitUnarchived(tenant -> senderOf(tenant).reached(), () -> !isFull(), this::addAll)
                 .thenRun(() -> {
                     if (!isFull()) {
                         Int2LongMaps.fastForEach(
                                 droppedBefore, own -> senderOf(own.getIntKey()).skipTo(own.getLongValue()));
-                    }
-                })
-                .thenCompose(_ -> upload())
-                .thenCompose(this::commit)
-                .thenApply(_ -> isFull());
+                    } });
     }
 
     /**
@@ -76,7 +84,7 @@ final class Shipment {
      * quorum. One that is merely cut off must still save its last records.
      */
     private CompletableFuture<?> confirmUnpurged() {
-        if (!shard.leads() || senders.values().stream().anyMatch(Sender::hasPurgedRecords)) {
+        if (!shard.leads() || hasPurgedRecords()) {
             return CompletableFuture.failedFuture(ServiceException.tryOtherNode());
         }
         return context.directory().lateMillis() - ledAtMillis > UNCONFIRMED_MILLIS_MAX
@@ -84,7 +92,9 @@ final class Shipment {
                 : CompletableFuture.completedFuture(null);
     }
 
-    private boolean isFull() {
+    private boolean hasPurgedRecords() { return senders.values().stream().anyMatch(Sender::hasPurgedRecords); }
+
+private boolean isFull() {
         return records.size() >= BYTES_WANTED;
     }
 
@@ -110,7 +120,7 @@ final class Shipment {
     }
 
     /** Gives how many objects the shard has then written. */
-    private CompletableFuture<Long> upload() {
+    private CompletableFuture<Long> upload(Supplier<CompletableFuture<?>> confirmation) {
         if (!marks.isCounted()) {
             throw ServiceException.tryOtherNode();
         }
@@ -131,7 +141,7 @@ final class Shipment {
                 .put(
                         name.text(),
                         new LogObject(owners, HistoryMark.of(context.directory()), records.reader()).encode(),
-                        Fence.at(context.directory().level(), this::confirmUnpurged))
+                        Fence.at(context.directory().level(), confirmation))
                 .thenApply(_ -> sequence + 1);
     }
 

@@ -74,9 +74,7 @@ final class ArchiveMaintenance {
                         .map(backup -> backup.tenant().lineage().id())
                         .collect(Collectors.toSet()));
                 eras.update(survey.highestPosition());
-                boolean recordsRemovals =
-                        Feature.REMOVALS_IN_EXTENT.isOnAt(context.directory().level());
-                extents.update(survey.extent(), recordsRemovals ? bars.ends() : Map.of(), retention());
+                updateExtent();
             }));
         }
         if (now >= roundAt) {
@@ -88,6 +86,11 @@ final class ArchiveMaintenance {
         }
     }
 
+    private void updateExtent() {
+        boolean recordsRemovals = Feature.REMOVALS_IN_EXTENT.isOnAt(context.directory().level());
+        extents.update(survey.extent(), recordsRemovals ? bars.ends() : Map.of(), retention());
+    }
+
     void end() {
         register.stop();
         schedule.pause();
@@ -97,13 +100,15 @@ final class ArchiveMaintenance {
         return register.await(deadline);
     }
 
-    /** They count only in a folder that has a register, and only if no clones' removals can hide them. */
+    /** They count once the extent would show their loss, in a folder that has a register and no clones to hide them. */
     CompletableFuture<Boolean> awaitErasures(int id, long position) {
         TenantEntry tenant = context.directory().cachedTenant(id);
-        if (tenant == null || register.hasClones()) {
+        if (tenant == null || register.hasClones() || survey.begunMillis() == 0) {
             return CompletableFuture.completedFuture(false);
         }
-        return bars.await(tenant, position).thenApply(isSaved -> isSaved && register.hasSaved());
+        long lineage = tenant.lineage().id();
+        return bars.await(tenant, position).thenCompose(isSaved -> isSaved && register.hasSaved()
+            ? extents.await(lineage, bars.endOf(lineage), this::updateExtent) : CompletableFuture.completedFuture(false));
     }
 
     String whyNoRegister() {

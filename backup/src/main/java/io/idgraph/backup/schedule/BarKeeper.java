@@ -61,7 +61,9 @@ final class BarKeeper {
         return Map.copyOf(ends);
     }
 
-    void update(LogSurvey survey) {
+    long endOf(long lineage) { return ends.getOrDefault(lineage, 0L); }
+
+void update(LogSurvey survey) {
         if (isBusy) {
             return;
         }

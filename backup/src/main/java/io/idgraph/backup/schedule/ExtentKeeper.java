@@ -30,7 +30,8 @@ final class ExtentKeeper {
     private boolean isUnmarked;
     private long checkAt = Long.MIN_VALUE;
     private boolean isMarked;
-    private boolean isBusy;
+    /** Whether the last save worked. */
+ private CompletableFuture<Boolean> lastSave = completedFuture(true);
 
     ExtentKeeper(BackupContext context, Archives.Destination destination) {
         this.context = context;
@@ -57,10 +58,10 @@ final class ExtentKeeper {
                 || bound != savedBound
                 || !removals.equals(savedRemovals)
                 || context.loop().millis() >= checkAt;
-        if (isBusy || !isDue) {
+        if (!lastSave.isDone() || !isDue) {
             return;
         }
-        isBusy = true;
+        var isSaved = new CompletableFuture<Boolean>(); lastSave = isSaved;
         CompletableFuture<Ends> saved = record.fetch();
         CompletableFuture<Void> saving = Archive.flawIn(saved).thenCompose(flaw -> {
             Ends known = flaw.isEmpty() ? saved.join() : Ends.UNKNOWN;
@@ -77,15 +78,27 @@ final class ExtentKeeper {
                 saving.exceptionallyCompose(
                         thrown -> giveWayToPruning(retention).thenCompose(_ -> CompletableFuture.failedFuture(thrown))),
                 (_, failure) -> {
-                    isBusy = false;
+                    
 
                     if (failure == null) {
                         savedTotal = surveyed.total();
                         savedBound = bound;
                         savedRemovals = removals;
-                        checkAt = context.loop().millis() + CHECK_MILLIS;
-                    }
-                });
+                        checkAt = context.loop().millis() + CHECK_MILLIS; } isSaved.complete(failure == null); }); }
+
+    /**
+     * Whether the record comes to have a tenant's removals up to a position.
+     *
+     * @param update calls {@link #update} with those
+     */
+    CompletableFuture<Boolean> await(long lineage, long position, Runnable update) {
+        if (savedRemovals.getOrDefault(lineage, 0L) >= position) {
+            return completedFuture(true);
+        }
+        if (lastSave.isDone()) {
+            update.run();
+        }
+        return lastSave.thenCompose(isSaved -> isSaved ? await(lineage, position, update) : completedFuture(false));
     }
 
     private CompletableFuture<Void> giveWayToPruning(Retention retention) {

@@ -45,7 +45,7 @@ class ParquetRowsTest {
                 "arrow-zstd",
                 "arrow-lz4",
                 "arrow-brotli",
-                "fastparquet-lz4",
+                "fastparquet-lz4", "pandas-attrs",
                 "arrow-empty-columns",
                 "arrow-empty-group",
                 "arrow-no-total",
