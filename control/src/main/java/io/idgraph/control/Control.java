@@ -142,7 +142,7 @@ public final class Control {
         clockSteps = new ClockSteps(loop, self.id(), clock, copy, link);
         news = new PeerNews(loop, copy, link);
         directory = new LocalDirectory(
-                loop, clock, meter, copy, link, news, () -> coordinator != null && coordinator.isLeading());
+                loop, clock, meter, copy, link, news, identity, () -> coordinator != null && coordinator.isLeading());
         heartbeats = new Heartbeats(loop, settings, copy, link, news, problems, meter);
         lease = new KeyLease(loop, identity, copy, link, news);
         var absences = new Absences(loop, copy, link);

@@ -91,6 +91,17 @@ abstract class ColdRestoreFixture extends LossFixture {
         cluster.world.runFor(10_000);
     }
 
+    /** Gives copies with a link that the archive never gets, and restores the backup, which lacks it. */
+    List<Drive.Image> restoreBackupPastLaterCopies() {
+        archive.store().refuse(name -> name.contains("/log/"));
+        archiveLink("login:late");
+        List<Drive.Image> later = backUp();
+        cluster.nodeMachines().forEach(Machine::kill);
+        archive.store().refuse(_ -> false);
+        restoreBackup();
+        return later;
+    }
+
     void restoreBackup() {
         restore(backup);
         awaitCensus();

@@ -41,10 +41,11 @@ class ColdRestoreTest extends ColdRestoreFixture {
 
     @Test
     void theFolderOfAnEarlierRestoreCountsToo() {
-        restoreBackup();
+        var later = restoreBackupPastLaterCopies();
         archive.archive();
         archiveLink("login:eve");
-        restoreBackup();
+        restore(later);
+        awaitCensus();
 
         assertThatThrownBy(() -> recover("shop", EXACT)).hasMessageContaining("archived history lacks");
         recover("shop", WITH_LOSS);
@@ -143,10 +144,11 @@ class ColdRestoreTest extends ColdRestoreFixture {
 
     @Test
     void aKeptCopyComesBackWithoutThoseErasedInTheArchive() {
-        restoreBackup();
+        var later = restoreBackupPastLaterCopies();
         archive.archive();
         archiveErasureOfAda();
-        restoreBackup();
+        restore(later);
+        awaitCensus();
         String copy = recover("shop", WITH_LOSS).keptAs();
 
         recover(copy, EXACT);

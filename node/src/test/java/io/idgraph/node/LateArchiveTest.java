@@ -143,14 +143,16 @@ class LateArchiveTest extends ColdRestoreFixture {
 
     @Test
     void aSecondKeptCopyOutlivesTheDeletionOfTheFirst() {
-        restoreBackup();
+        var later = restoreBackupPastLaterCopies();
         archive.archive();
         archiveErasureOfAda();
-        restoreBackup();
+        restore(later);
+        awaitCensus();
         String first = recover("shop", WITH_LOSS).keptAs();
         setArchive(ARCHIVE);
         delete(archive, first);
-        restoreBackup();
+        restore(later);
+        awaitCensus();
         String second = recover("shop", WITH_LOSS).keptAs();
         recover(second, EXACT);
         archive.archive();

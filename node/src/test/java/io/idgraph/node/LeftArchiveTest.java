@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key that is revoked after its cluster has left an archive does not come back from there unasked. */
 class LeftArchiveTest {
@@ -125,7 +124,6 @@ class LeftArchiveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "with no folder of its own, it cannot know its mark", withExceptions = AssertionError.class)
     void alsoIfItHasRestoredFromAnotherUrl() {
         assertThat(failureOfSecondRestore(true)).isNull();
     }

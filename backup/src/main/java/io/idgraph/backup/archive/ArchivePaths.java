@@ -77,9 +77,9 @@ public final class ArchivePaths {
         return number(cluster) + "/succeeded";
     }
 
-    /** The heir is 0 if it has no folder anywhere. */
+    /** Signed, so that its heir knows it for its own. */
     public static String succeeded(long cluster, long heir) {
-        return succeeded(cluster) + (heir == 0 ? "" : "-" + number(heir));
+        return succeeded(cluster) + "-" + number(heir);
     }
 
     static String extents(long cluster) {

@@ -176,11 +176,9 @@ public final class Registers {
                 .toList();
     }
 
-    /** For the heir that writes to this folder of another archive. It knows what it has done since it left this one. */
+    /** For one heir. It knows what it has done since it left this one. */
     public Registers asSeenByHeir(long heir) {
-        if (heir != 0) {
-            heirsMarks.forEach((cluster, marks) -> marks.remove(ArchivePaths.succeeded(cluster, heir)));
-        }
+        heirsMarks.forEach((cluster, marks) -> marks.remove(ArchivePaths.succeeded(cluster, heir)));
         return this;
     }
 

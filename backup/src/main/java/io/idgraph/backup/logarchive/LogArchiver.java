@@ -68,7 +68,8 @@ public final class LogArchiver {
             Optional.ofNullable(turns.get(address.shard())).ifPresent(Turn::hurry);
             return CompletableFuture.completedFuture(new ByteWriter().varint(through));
         });
-        context.loop().every(TICK_MILLIS, this::tick); context.loop().every(TICK_MILLIS, new StalledShards(context, shards, archives)::tick);
+        context.loop().every(TICK_MILLIS, this::tick);
+        context.loop().every(TICK_MILLIS, new StalledShards(context, shards, archives)::tick);
     }
 
     /** Asks a former home whether this folder of the archive has its part of the tenant's log, and hurries it. */

@@ -1,6 +1,5 @@
 package io.idgraph.backup.logarchive;
 
-import java.util.function.Supplier;
 import io.idgraph.backup.archive.Archives;
 import io.idgraph.backup.archive.Fence;
 import io.idgraph.backup.archive.HistoryMark;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,24 +59,28 @@ final class Shipment {
 
     /** Gives whether the object was full, so that more may be waiting. */
     CompletableFuture<Boolean> send() {
-        return gather().thenCompose(_ -> upload(this::confirmUnpurged)).thenCompose(this::commit).thenApply(_ -> isFull());
+        return gather().thenCompose(_ -> upload(this::confirmUnpurged))
+                .thenCompose(this::commit)
+                .thenApply(_ -> isFull());
     }
 
     /** For a replica whose shard has lost its leader. Nothing can be committed, so the next leader sends these again. */
     CompletableFuture<?> sendWithoutLeader() {
-        return gather().thenCompose(_ -> upload(() ->
-                shard.group().stalenessMillis() > UNCONFIRMED_MILLIS_MAX || hasPurgedRecords()
-                        ? CompletableFuture.failedFuture(ServiceException.tryOtherNode())
-                        : CompletableFuture.completedFuture(null)));
+        return gather().thenCompose(
+                        _ -> upload(() -> shard.group().stalenessMillis() > UNCONFIRMED_MILLIS_MAX || hasPurgedRecords()
+                                ? CompletableFuture.failedFuture(ServiceException.tryOtherNode())
+                                : CompletableFuture.completedFuture(null)));
     }
 
-    private CompletableFuture<Void> gather() { Int2LongMap droppedBefore = new Int2LongOpenHashMap(log.droppedThrough());
+    private CompletableFuture<Void> gather() {
+        Int2LongMap droppedBefore = new Int2LongOpenHashMap(log.droppedThrough());
         return log.visitUnarchived(tenant -> senderOf(tenant).reached(), () -> !isFull(), this::addAll)
                 .thenRun(() -> {
                     if (!isFull()) {
                         Int2LongMaps.fastForEach(
                                 droppedBefore, own -> senderOf(own.getIntKey()).skipTo(own.getLongValue()));
-                    } });
+                    }
+                });
     }
 
     /**
@@ -92,9 +96,11 @@ final class Shipment {
                 : CompletableFuture.completedFuture(null);
     }
 
-    private boolean hasPurgedRecords() { return senders.values().stream().anyMatch(Sender::hasPurgedRecords); }
+    private boolean hasPurgedRecords() {
+        return senders.values().stream().anyMatch(Sender::hasPurgedRecords);
+    }
 
-private boolean isFull() {
+    private boolean isFull() {
         return records.size() >= BYTES_WANTED;
     }
 

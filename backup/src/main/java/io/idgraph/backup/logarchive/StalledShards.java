@@ -44,12 +44,15 @@ final class StalledShards {
     private void send(Shard shard, Archives.Destination destination) {
         uploads++;
         var shipment = new Shipment(context, shard, destination, new Arrivals(context), 0);
-        Futures.whenDone(Futures.attempt(() -> shipment.sendWithoutLeader().thenApply(_ -> true)), context.loop(), (_, failure) -> {
-            uploads--;
-            if (failure != null) {
-                sent.remove(shard);
-            }
-        });
+        Futures.whenDone(
+                Futures.attempt(() -> shipment.sendWithoutLeader().thenApply(_ -> true)),
+                context.loop(),
+                (_, failure) -> {
+                    uploads--;
+                    if (failure != null) {
+                        sent.remove(shard);
+                    }
+                });
     }
 
     /** Later, the others may have given this replica up, and purged what it has. */

@@ -66,14 +66,14 @@ record ArchivedTenant(
                                         new LaterLevel(erasure, run.end()))));
     }
 
-    /** Whether the archived history goes through the end of the home's log. Before the snapshot only a leap can tell otherwise. */
+    /** Whether the archived history goes through the end of the home's log. Before the snapshot only a leap over that end can tell otherwise. */
     CompletableFuture<Boolean> continues(HomeRemains home) {
         long end = home.logEnd();
         if (end <= base.position()) {
             return CompletableFuture.completedFuture(
                     end == base.position()
                             ? home.digest() == base.digest()
-                            : CounterJump.eraOf(end) == CounterJump.eraOf(base.position()));
+                            : CounterJump.eraOf(end) == CounterJump.eraOf(base.position()) || !base.hasLeaptOver(end));
         }
         return run.after(end - 1)
                 .thenApply(records -> !records.isEmpty()

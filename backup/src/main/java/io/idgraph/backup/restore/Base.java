@@ -4,7 +4,9 @@ import io.idgraph.backup.archive.Registers;
 import io.idgraph.backup.archive.TenantFolder;
 import io.idgraph.backup.logarchive.ArchivedLog;
 import io.idgraph.backup.snapshot.SnapshotManifest;
+import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantLineage;
+import io.idgraph.wire.ByteReader;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,12 @@ public record Base(
 
     public long digest() {
         return snapshot == null ? 0 : snapshot.head().digest();
+    }
+
+    /** Whether its history lacks a position that lies before it. */
+    public boolean hasLeaptOver(long position) {
+        return snapshot != null
+                && HomeReplica.hasLeaptOver(new ByteReader(snapshot.head().continuity()), position);
     }
 
     long identifiers() {

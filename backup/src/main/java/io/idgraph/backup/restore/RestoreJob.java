@@ -172,7 +172,7 @@ final class RestoreJob {
     private CompletableFuture<Registers> readRegisters() {
         return patience.with(() -> Registers.read(archive)).thenApply(registers -> {
             chosenFolder = registers.choose(request.cluster());
-            return registers.asSeenByHeir(ownFolder()).withoutDeletionsOf(drills);
+            return registers.asSeenByHeir(heirId()).withoutDeletionsOf(drills);
         });
     }
 
@@ -418,7 +418,7 @@ final class RestoreJob {
                         Stream.concat(restoredFrom.stream(), ofThisRun)
                                 .distinct()
                                 .toList(),
-                        cluster -> archive.create(ArchivePaths.succeeded(cluster, ownFolder()), new ByteWriter()))
+                        cluster -> archive.create(ArchivePaths.succeeded(cluster, heirId()), new ByteWriter()))
                 .thenCompose(_ -> SourceArchives.remember(context, archive.url(), origins));
     }
 
@@ -455,8 +455,8 @@ final class RestoreJob {
         });
     }
 
-    private long ownFolder() {
-        return context.directory().backups().setting().cluster();
+    private long heirId() {
+        return context.directory().backups().heirId();
     }
 
     /** Turns a tenant's failure into its result. */

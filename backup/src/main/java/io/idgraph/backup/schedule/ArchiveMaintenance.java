@@ -87,7 +87,8 @@ final class ArchiveMaintenance {
     }
 
     private void updateExtent() {
-        boolean recordsRemovals = Feature.REMOVALS_IN_EXTENT.isOnAt(context.directory().level());
+        boolean recordsRemovals =
+                Feature.REMOVALS_IN_EXTENT.isOnAt(context.directory().level());
         extents.update(survey.extent(), recordsRemovals ? bars.ends() : Map.of(), retention());
     }
 
@@ -107,8 +108,10 @@ final class ArchiveMaintenance {
             return CompletableFuture.completedFuture(false);
         }
         long lineage = tenant.lineage().id();
-        return bars.await(tenant, position).thenCompose(isSaved -> isSaved && register.hasSaved()
-            ? extents.await(lineage, bars.endOf(lineage), this::updateExtent) : CompletableFuture.completedFuture(false));
+        return bars.await(tenant, position)
+                .thenCompose(isSaved -> isSaved && register.hasSaved()
+                        ? extents.await(lineage, bars.endOf(lineage), this::updateExtent)
+                        : CompletableFuture.completedFuture(false));
     }
 
     String whyNoRegister() {

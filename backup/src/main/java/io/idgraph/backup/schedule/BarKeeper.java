@@ -61,9 +61,11 @@ final class BarKeeper {
         return Map.copyOf(ends);
     }
 
-    long endOf(long lineage) { return ends.getOrDefault(lineage, 0L); }
+    long endOf(long lineage) {
+        return ends.getOrDefault(lineage, 0L);
+    }
 
-void update(LogSurvey survey) {
+    void update(LogSurvey survey) {
         if (isBusy) {
             return;
         }

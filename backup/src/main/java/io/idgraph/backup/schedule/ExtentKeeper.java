@@ -31,7 +31,7 @@ final class ExtentKeeper {
     private long checkAt = Long.MIN_VALUE;
     private boolean isMarked;
     /** Whether the last save worked. */
- private CompletableFuture<Boolean> lastSave = completedFuture(true);
+    private CompletableFuture<Boolean> lastSave = completedFuture(true);
 
     ExtentKeeper(BackupContext context, Archives.Destination destination) {
         this.context = context;
@@ -61,7 +61,8 @@ final class ExtentKeeper {
         if (!lastSave.isDone() || !isDue) {
             return;
         }
-        var isSaved = new CompletableFuture<Boolean>(); lastSave = isSaved;
+        var isSaved = new CompletableFuture<Boolean>();
+        lastSave = isSaved;
         CompletableFuture<Ends> saved = record.fetch();
         CompletableFuture<Void> saving = Archive.flawIn(saved).thenCompose(flaw -> {
             Ends known = flaw.isEmpty() ? saved.join() : Ends.UNKNOWN;
@@ -78,13 +79,15 @@ final class ExtentKeeper {
                 saving.exceptionallyCompose(
                         thrown -> giveWayToPruning(retention).thenCompose(_ -> CompletableFuture.failedFuture(thrown))),
                 (_, failure) -> {
-                    
-
                     if (failure == null) {
                         savedTotal = surveyed.total();
                         savedBound = bound;
                         savedRemovals = removals;
-                        checkAt = context.loop().millis() + CHECK_MILLIS; } isSaved.complete(failure == null); }); }
+                        checkAt = context.loop().millis() + CHECK_MILLIS;
+                    }
+                    isSaved.complete(failure == null);
+                });
+    }
 
     /**
      * Whether the record comes to have a tenant's removals up to a position.

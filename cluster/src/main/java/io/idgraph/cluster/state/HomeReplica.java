@@ -439,6 +439,14 @@ public final class HomeReplica {
                 .add(chain::writeTo);
     }
 
+    /** Whether the home that wrote this continuity had leapt over the position. */
+    public static boolean hasLeaptOver(ByteReader continuity, long position) {
+        continuity.optional(CounterJump::read);
+        var lost = new LostPositions();
+        lost.restore(continuity);
+        return lost.contains(position);
+    }
+
     void readContinuity(ByteReader in) {
         pendingLeap = in.optional(CounterJump::read);
         lost.restore(in);

@@ -1,9 +1,9 @@
 package io.idgraph.connectors.file;
 
 import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,8 +24,9 @@ import org.apache.parquet.schema.Type;
 /** A Parquet file's columns, one row group at a time. The footer's total of rows is not used, since some writers leave it 0. */
 final class ParquetFile implements Closeable {
     /** Python writes NaN into its JSON. */
- private static final ObjectMapper JSON = JsonMapper.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
-
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
 
     /** Values are taken from the readers, so it is never called. */
     private static final PrimitiveConverter NO_CONVERTER = new PrimitiveConverter() {};

@@ -14,6 +14,9 @@ public interface BackupCatalog {
 
     BackupSetting setting();
 
+    /** Tells this cluster from others in an archive where it has no folder, also if it has none anywhere. It is never 0. */
+    long heirId();
+
     /** The IDs under which the archive has this cluster's own history: the present one, and the one before a restore. */
     List<Long> ownClusters();
 

@@ -12,6 +12,7 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.SettingDates;
 import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.identity.Identity;
 import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.TimeLimit;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** See {@link BackupCatalog}. */
-record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, SettingChanges settings)
+record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, SettingChanges settings, Identity identity)
         implements BackupCatalog {
     private static final int REVOKED_AT_ONCE_MAX = 10_000;
 
@@ -31,6 +32,13 @@ record LocalBackupCatalog(Loop loop, CatalogCopy copy, ControlLink link, Setting
         return Stream.of(setting().cluster(), copy.catalog().losses().archivedUnder())
                 .filter(cluster -> cluster != 0)
                 .toList();
+    }
+
+    @Override
+    public long heirId() {
+        return setting().cluster() != 0
+                ? setting().cluster()
+                : Long.MIN_VALUE | Integer.toUnsignedLong(identity.cluster().hashCode());
     }
 
     @Override

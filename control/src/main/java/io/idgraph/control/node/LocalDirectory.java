@@ -14,6 +14,7 @@ import io.idgraph.control.catalog.DeletionChanges;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.identity.Identity;
 import io.idgraph.control.message.ControlRequest;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
@@ -47,6 +48,7 @@ public final class LocalDirectory implements Directory {
     private final TenantCreations creations;
     private final StandIns standIns;
     private final Censuses censuses;
+    private final Identity identity;
 
     public LocalDirectory(
             Loop loop,
@@ -55,8 +57,10 @@ public final class LocalDirectory implements Directory {
             CatalogCopy copy,
             ControlLink link,
             PeerNews news,
+            Identity identity,
             BooleanSupplier leadsControlGroup) {
         this.loop = loop;
+        this.identity = identity;
         this.copy = copy;
         this.link = link;
         askedAround = news.askedAround();
@@ -336,7 +340,7 @@ public final class LocalDirectory implements Directory {
 
     @Override
     public BackupCatalog backups() {
-        return new LocalBackupCatalog(loop, copy, link, settings());
+        return new LocalBackupCatalog(loop, copy, link, settings(), identity);
     }
 
     @Override
