@@ -52,6 +52,11 @@ record Claimants(List<Entry> entries) {
                 .reduce(FirstClaim.NOBODY, FirstClaim::both);
     }
 
+    /** How many pairs a block or a hold has parted since the seventh edition, if the member is an email or a phone. */
+    int pairsKept() {
+        return entries.stream().filter(Entry::hadIt).mapToInt(Entry::pairs).sum();
+    }
+
     long firstInLine() {
         return entries.stream()
                 .filter(entry -> !entry.hadIt)

@@ -31,7 +31,9 @@ public record FirstClaim(long holder, long best, boolean awaitsAPhone) {
         boolean awaitsAPhone = email != IdentifierList.ABSENT
                 && profile.count(Kind.PHONE) == 0
                 && profile.holds().of(email).get(Partners.Count.CUT_PHONES) > 0;
-        long holder = NOBODY;
+        long holder = mayBeClaimed(profile) && profile.holds().cutEnds() > 0
+                ? both(formerHolder(profile, Role.EMAIL), formerHolder(profile, Role.PHONE))
+                : NOBODY;
         long next = NOBODY;
         int left = mayBeClaimed(profile) ? profile.holds().claimedMembers() : 0;
         for (int member = 0; left > 0; member++) {
@@ -58,6 +60,18 @@ public record FirstClaim(long holder, long best, boolean awaitsAPhone) {
     public static boolean hasMoreThanAPhone(Tally profile) {
         return profile.count(Kind.LOGIN) + profile.count(Kind.EMAIL) + profile.count(Kind.OTHER)
                 > profile.countVendors(Kind.DEVICE) + profile.countVendors(Kind.COOKIE);
+    }
+
+    /** A block before the seventh edition noted nobody. If it may have cut a login off, that is taken to be the match. */
+    private static long formerHolder(Profile profile, Role contact) {
+        int member = profile.seniors().oldest(contact);
+        Partners partners = member == IdentifierList.ABSENT
+                ? Partners.NONE
+                : profile.holds().of(member);
+        return partners.get(Partners.Count.CUTS) > partners.claimants().pairsKept()
+                        && partners.listed().stream().anyMatch(partner -> partner.kind() == Kind.LOGIN)
+                ? History.nameOfMatch(profile.history(member))
+                : NOBODY;
     }
 
     private static boolean mayBeClaimed(Profile profile) {

@@ -131,6 +131,11 @@ public final class History {
         return is(stored, MATCHED) ? withMatch(history, age + in.zigzag()) : history;
     }
 
+    /** See {@link FirstClaim#nameOf}. */
+    static long nameOfMatch(long history) {
+        return matchIn(history);
+    }
+
     private static long matchIn(long history) {
         return (history & ~HELD) >>> MATCH_SHIFT;
     }

@@ -181,7 +181,8 @@ final class Claims {
             stored = stored.withMarkWhenHeld(held.markWhenHeld());
         }
         if (home.edition().isAtLeast(Edition.SEVENTH)) {
-            stored = held == null ? stored.with(Claim.VOUCHED, stored.is(LinkFlags.CONFIRMED)) : stored;
+            boolean isRecent = held == null && (stored.is(LinkFlags.CONFIRMED) || Places.areLoginAndContact(a, b));
+            stored = isRecent ? stored.with(Claim.RECENT, true) : stored;
             stored = Places.inLine(a, b, stored, home);
         }
         if (held == null || held.flags() != stored.flags() || held.claimant() != stored.claimant()) {

@@ -323,7 +323,7 @@ final class Linker {
                     : before;
         }
         Claim claim = claims.withConfirmationDated(a, b, before)
-                .with(LinkFlags.CONFIRMED | Claim.VOUCHED, false)
+                .with(LinkFlags.CONFIRMED, false)
                 .with(LinkFlags.DOUBTED, id.says(Was.DOUBTED));
         watch.noteConfirmation(a, b);
         return before.isHeld() ? claims.hold(a, b, before, claim) : claims.update(a, b, before, claim);
@@ -351,7 +351,7 @@ final class Linker {
                         a,
                         b,
                         before,
-                        claim.with(Claim.VOUCHED, home.edition().isAtLeast(Edition.SEVENTH)),
+                        claim.with(Claim.RECENT, home.edition().isAtLeast(Edition.SEVENTH)),
                         Authority.RELEASE)
                 : claims.update(a, b, before, claim);
     }

@@ -55,7 +55,7 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
         boolean needsConfirming = !claim.is(LinkFlags.CONFIRMED | Claim.CUT);
         if (needsConfirming
                 && (mayBeAGift()
-                        || (isSeventh() && Places.passesAClaim(first, second, authority == Authority.REVERT)))) {
+                        || (isSeventh() && Places.passesAClaim(claim, first, second, authority == Authority.REVERT)))) {
             return HoldReason.UNCONFIRMED;
         }
         return claim.is(Claim.CUT | Claim.DEFERRED) ? reasonAfterBlock(needsConfirming) : null;
@@ -64,7 +64,7 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
     private @Nullable HoldReason reasonToHoldAlias() {
         Party alias = first.isAlias() ? first : second;
         Party anchor = first.isAlias() ? second : first;
-        return Places.isKeptFrom(alias, anchor)
+        return isSeventh() && Places.isKeptFrom(alias, anchor)
                 ? HoldReason.ALIAS_TAKEN
                 : limits.capOnAlias(alias.profile(), anchor.profile());
     }

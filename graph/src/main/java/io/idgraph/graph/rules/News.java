@@ -118,7 +118,7 @@ final class News {
             return counts ? new Update(known.with(link.ts(), known.flags()), true) : null;
         }
         Claim claim = known.with(link.ts(), LinkFlags.afterLink(known.flags(), 0, 0, Proof.SENDERS_WORD))
-                .with(Claim.VOUCHED, before.isHeld());
+                .with(Claim.RECENT, before.isHeld());
         boolean mayBeACopy = mayHaveComeUnrecorded(link) || !known.equals(before);
         return new Update(claim, !(mayBeACopy && isLate(link, before)));
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * alias always does. A claim is a held pair, so it ends with that pair and with nothing else. Whoever had the value until a
  * block or a hold comes first, and then the logins that named it as their first, in the order of the log.
  *
- * <p>Editions before the seventh keep no places.
+ * <p>Editions before the seventh kept no places. A pair that they held came before all in line, and joins it when next tried.
  */
 final class Places {
     private Places() {}
@@ -56,7 +56,10 @@ final class Places {
         if (a.isAlias() || b.isAlias()) {
             return cut.keptFor(FirstClaim.nameOf(a.isAlias() ? b.age() : a.age()));
         }
-        return a.level(limits).orLower(b.level(limits)) == Strength.BROWSER ? cut : cut.keptFor(holder);
+        boolean isOfBrowser = a.level(limits).orLower(b.level(limits)) == Strength.BROWSER;
+        // An email or a phone counts even those, to tell them from the cuts of earlier editions.
+        return cut.claimedBy(isOfBrowser ? FirstClaim.NOBODY : holder)
+                .with(Claim.KEPT, !isOfBrowser || a.kind.isContact() || b.kind.isContact());
     }
 
     /** For a linked or cut pair that an operator holds. */
@@ -81,11 +84,12 @@ final class Places {
      *
      * @param isInOrder whether the caller tries the held pairs in the order in which they came
      */
-    static boolean passesAClaim(Party a, Party b, boolean isInOrder) {
+    static boolean passesAClaim(Claim claim, Party a, Party b, boolean isInOrder) {
+        boolean skipsTheLine = isInOrder || (claim.isHeld() && !claim.is(Claim.RECENT) && areLoginAndContact(a, b));
         FirstClaim onA = a.firstClaim();
         FirstClaim onB = b.firstClaim();
-        return takes(a, onA, b, isInOrder ? onB.holder() : onB.best())
-                || takes(b, onB, a, isInOrder ? onA.holder() : onA.best());
+        return takes(a, onA, b, skipsTheLine ? onB.holder() : onB.best())
+                || takes(b, onB, a, skipsTheLine ? onA.holder() : onA.best());
     }
 
     /** Whether the alias, which is alone, waits for an anchor other than this one. */
@@ -115,15 +119,17 @@ final class Places {
     }
 
     private static void count(End end, Partners.Editor partners, @Nullable Claim held, int sign) {
-        if (held != null
-                && held.claimant() != FirstClaim.NOBODY
-                && held.claimant() != FirstClaim.nameOf(end.age())
-                && end.kind != Kind.LOGIN) {
-            partners.countClaim(held.claimant(), held.is(Claim.KEPT), sign);
+        if (held == null || end.kind == Kind.LOGIN) {
+            return;
+        }
+        long claimant = held.claimant() == FirstClaim.nameOf(end.age()) ? FirstClaim.NOBODY : held.claimant();
+        if (claimant != FirstClaim.NOBODY || (held.is(Claim.KEPT) && end.kind.isContact())) {
+            partners.countClaim(claimant, held.is(Claim.KEPT), sign);
         }
     }
 
-    private static boolean areLoginAndContact(End a, End b) {
-        return (a.kind == Kind.LOGIN && b.kind.isContact()) || (b.kind == Kind.LOGIN && a.kind.isContact());
+    static boolean areLoginAndContact(Party a, Party b) {
+        return (a.kind() == Kind.LOGIN && b.kind().isContact())
+                || (b.kind() == Kind.LOGIN && a.kind().isContact());
     }
 }

@@ -23,8 +23,11 @@
  *       browsers that no block cut, and other returning pairs. Otherwise it is judged anew, but needs no confirmation.
  *   <li>When a pair that was blocked is judged and both profiles have an email, or both a phone, it is held: as
  *       unconfirmed if it brings that type and was neither confirmed nor cut, and as shared if it brings another type.
+ *   <li>{@link io.idgraph.graph.rules.News} decides what in a link counts, and {@link io.idgraph.graph.rules.Places} whose
+ *       claim came first. A pair that only waits for its turn is not in doubt.
  *   <li>An <i>alias</i> has one link at most, and its pairs are tried last. Its other pairs within its profile are stored as
- *       retractions without a time, which keep their marks. A block holds its pair without cutting it. It outlasts its
+ *       retractions without a time, which keep their marks. A block holds its pair without cutting it, and repair
+ *       retries only such pairs. It outlasts its
  *       anchor's expiry if it has a held pair, since an expiry cannot read that pair's other end.
  * </ul>
  */

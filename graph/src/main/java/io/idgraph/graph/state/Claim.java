@@ -49,10 +49,13 @@ public record Claim(
     /** It has been held as blocked, and has not linked since. A pair that is {@link #CUT} need not have this too. */
     public static final int DEFERRED = 128;
 
-    /** Its claimant had its ends until it was held. From here on the flags are stored as the last number. */
+    /** Its claimant, if it has one, had its ends until it was held. From here on the flags are stored as the last number. */
     public static final int KEPT = 256;
-    /** It is known that a sender confirmed it, and not a later day. */
-    public static final int VOUCHED = 512;
+    /**
+     * It was held or confirmed under the seventh edition, so it has taken its place in line, and no later day has confirmed it.
+     * Only a pair for which that matters has the flag.
+     */
+    public static final int RECENT = 512;
 
     /** A {@link PairRecord} starts with a lower byte. */
     private static final int FORM = 3;
@@ -221,7 +224,7 @@ public record Claim(
     public Claim withoutGuessedConfirmation(Limits limits) {
         boolean mayBeGuessed = isHeld()
                 && is(LinkFlags.CONFIRMED)
-                && !is(CUT | VOUCHED)
+                && !is(CUT | RECENT)
                 && limits.mayHaveConfirmedByDays(markWhenHeld())
                 && (is(LinkFlags.DOUBTED) || Marks.isLaterDay(mark, markWhenHeld()));
         return mayBeGuessed ? with(LinkFlags.CONFIRMED, false) : this;

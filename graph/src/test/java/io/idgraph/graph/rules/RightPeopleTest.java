@@ -24,6 +24,7 @@ class RightPeopleTest {
     private static final PolicyChange FIRST_RULES = PolicyChange.NONE.underFirstEdition();
     private static final PolicyChange FOURTH_RULES = PolicyChange.NONE.under(Edition.FOURTH);
     private static final PolicyChange FIFTH_RULES = PolicyChange.NONE.under(Edition.FIFTH);
+    private static final PolicyChange SIXTH_RULES = PolicyChange.NONE.under(Edition.SIXTH);
     private static final PolicyChange INTRODUCTIONS = PolicyChange.NONE.withWeakJoins(WeakJoins.FIRST);
 
     /** What the sixth edition scored with the same seed when it was made. */
@@ -39,6 +40,8 @@ class RightPeopleTest {
 
         assertThat(now.merged()).isZero();
         assertThat(now.split()).isLessThanOrEqualTo(SPLIT + 0.5);
+        assertThat(now.split())
+                .isLessThanOrEqualTo(score(1, Habits.TYPICAL, SIXTH_RULES).split());
         assertThat(now.wrongPhone())
                 .isLessThanOrEqualTo(score(1, Habits.TYPICAL, FIFTH_RULES).wrongPhone());
     }
@@ -71,6 +74,7 @@ class RightPeopleTest {
         for (Habits habits : List.of(Habits.TYPICAL, Habits.HARSH)) {
             printRow("first rules", firstSeed, habits, FIRST_RULES);
             printRow("fifth edition", firstSeed, habits, FIFTH_RULES);
+            printRow("sixth edition", firstSeed, habits, SIXTH_RULES);
             printRow("no confirm_emails", firstSeed, habits, PolicyChange.NONE.withEmails(false, true));
             printRow("no hashed_emails", firstSeed, habits, PolicyChange.NONE.withEmails(true, false));
             printRow("weak_joins first", firstSeed, habits, INTRODUCTIONS);

@@ -291,7 +291,6 @@ public final class Model {
                         || !(claims.isResent
                                 || (policy.isAlias(each)
                                         && claims.isStale(Pair.of(anchorOf(each, anchors, event), each), event))))
-                .map(each -> claims.isResent && find(each) != null ? shown(each) : each)
                 .toList();
         Event rest = fresh.equals(event.identifiers())
                 ? event
@@ -449,7 +448,7 @@ public final class Model {
     }
 
     private Member see(String identifier, long ts) {
-        if (spellings.learn(identifier) || isErased(identifier)) {
+        if ((!claims.isResent && spellings.learn(identifier)) || isErased(identifier)) {
             blocks.respell(spellings.key(identifier), identifier);
         }
         Member member = profiles.see(spellings.key(identifier), shown(identifier), policy.isAlias(identifier));
