@@ -38,7 +38,7 @@ final class FinishedRuns {
                     .filter(pair -> plan.reverts(entry) && plan.undoes(entry, pair))
                     .forEach(pair -> senders.computeIfAbsent(names.of(pair), unused -> new HashSet<>())
                             .add(entry.keyId()));
-            if (entry.op().equals("unlink") && Revert.hasSent(entry)) {
+            if (entry.op().equals("unlink") && plan.hasSent(entry)) {
                 byName.remove(names.of(entry.identifiers()));
             }
             RevertEnd.in(entry)

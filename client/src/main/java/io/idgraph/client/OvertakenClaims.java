@@ -84,7 +84,7 @@ final class OvertakenClaims {
         List<List<String>> pairs = new ArrayList<>();
         Deque<String> unread = new ArrayDeque<>();
         Welds.logSince(plan, graph).filter(entry -> !plan.reverts(entry)).forEach(entry -> {
-            if (entry.op().equals("hold") && Revert.hasSent(entry) && !isOfOvertaker(entry)) {
+            if (entry.op().equals("hold") && plan.hasSent(entry) && !isOfOvertaker(entry)) {
                 pairs.add(entry.identifiers()); // A weld can lose its retrial to a doubt that it owes to a wrong pair.
             }
             entry.held().stream().filter(pair -> !plan.undoes(entry, pair)).forEach(pairs::add);
@@ -128,7 +128,7 @@ final class OvertakenClaims {
         List<List<String>> named = names.ofAllPairs(entry);
         if (isOfOvertaker(entry) || entry.op().equals("release")) {
             named.stream().filter(links::contains).forEach(settled::add);
-        } else if (entry.op().equals("unlink") && !Revert.hasSent(entry)) {
+        } else if (entry.op().equals("unlink") && !plan.hasSent(entry)) {
             named.stream().filter(name -> !wrong.contains(name)).forEach(asTheyCame::remove);
         }
         for (List<String> pair : entry.allPairs()) {

@@ -57,6 +57,7 @@ public final class Reversal {
     private final Set<List<String>> doubts;
     private final boolean sendersArePaused;
     private final int keptClaims;
+    private final FreedClaims freed;
     private final Set<String> needingPause = new LinkedHashSet<>();
     private boolean isComplete;
     private int restored;
@@ -69,7 +70,8 @@ public final class Reversal {
         doubts = new LinkedHashSet<>(plan.doubts());
         isComplete = inRequests(plan.withdrawals(), graph::send).stream().allMatch(Result::isSaved);
         plan.catchUp(new RangeReader(graph, plan.firstPosition(), graph.position()));
-        List<Event> claims = FreedClaims.doubtsFor(plan, graph);
+        freed = FreedClaims.find(plan, graph);
+        List<Event> claims = freed.doubts(graph);
         keptClaims = claims.size();
         isComplete &= inRequests(claims, graph::send).stream().allMatch(Result::isSaved);
         results = inRequests(plan.unlinks(), graph::send);
@@ -90,6 +92,7 @@ public final class Reversal {
         if (!plan.wrongPairs().isEmpty()) {
             openWelds();
             cut(OvertakenClaims.find(plan, graph));
+            inRequests(freed.retries(graph), this::send);
             if (isComplete() && results.stream().allMatch(Result::isSaved)) {
                 send(List.of(plan.end(graph.position())));
             }
@@ -155,6 +158,15 @@ public final class Reversal {
             ids.get(i).ifPresent(id -> known.put(identifier, id));
         }
         return known;
+    }
+
+    /** An event must not put an erased identifier in the log again. */
+    static List<Event> withKnownEnds(List<Event> events, Graph graph) {
+        Set<String> known =
+                profileIdsOf(events.stream().map(Event::identifiers), graph).keySet();
+        return events.stream()
+                .filter(event -> known.containsAll(event.identifiers()))
+                .toList();
     }
 
     private static <T, R> List<R> inRequests(List<T> all, Function<List<T>, List<R>> call) {

@@ -3,6 +3,7 @@ package io.idgraph.client;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,22 +24,28 @@ public final class Revert {
 
     static final String ID_OF_WELD = ID + "weld-";
 
+    /** In an ID that needs no other word, which a person might otherwise choose for a ticket. */
+    private static final List<String> OWN = List.of("idgraph");
+
     private static final String UNCONFIRMED = "unconfirmed";
 
-    private static final Pattern ANY_ID =
-            Pattern.compile("(" + ID + "|" + ID_OF_NEW + "|" + ID_OF_WELD + ")[0-9]+(-[a-z]+)*");
+    private static final Pattern ANY_ID = Pattern.compile(
+            ID
+                    + "(?![0-9]+$)(new-|weld-)?[0-9]+(-(deferred|doubted|first|freed|idgraph|introduced|overtook|unconfirmed))*");
 
     /** A pair to retract, with the positions at which the range first and last held or linked it. */
     record Wrong(List<String> pair, long since, long position, boolean isLinked, boolean isNew, List<String> was) {
         Event unlink() {
-            return new Event("unlink", idWith((isNew ? ID_OF_NEW : ID) + position, was), null, pair);
+            return new Event(
+                    "unlink",
+                    idWith((isNew ? ID_OF_NEW : ID) + position, isNew || !was.isEmpty() ? was : OWN),
+                    null,
+                    pair);
         }
 
-        /** Release 0.5.0 had one form of ID, and a second run must send what the first did. */
-        Wrong afterUnlink(LogEntry entry) {
-            return (ID + position).equals(entry.id())
-                    ? new Wrong(pair, since, position, isLinked, false, List.of())
-                    : this;
+        /** Earlier releases' IDs could lack words. */
+        boolean wasRetractedBy(LogEntry entry) {
+            return (ID + position).equals(entry.id());
         }
     }
 
@@ -71,6 +78,9 @@ public final class Revert {
 
     /** Confirmed in the range while they stayed held or linked. */
     private final Map<List<String>, Confirmation> confirmations = new LinkedHashMap<>();
+
+    /** The unlinks that an earlier release has sent. A second run must send what the first did. */
+    private final Map<List<String>, Event> sentWithoutWords = new HashMap<>();
 
     private final Map<List<String>, Event> restorations = new LinkedHashMap<>();
     private final Set<List<String>> spared = new HashSet<>();
@@ -147,7 +157,7 @@ public final class Revert {
     public List<Event> unlinks() {
         return wrong.values().stream()
                 .sorted(Comparator.comparing(Wrong::isLinked).thenComparingLong(each -> -each.position()))
-                .map(Wrong::unlink)
+                .map(each -> sentWithoutWords.getOrDefault(names.of(each.pair()), each.unlink()))
                 .toList();
     }
 
@@ -190,10 +200,16 @@ public final class Revert {
         return Collections.unmodifiableSet(doubts);
     }
 
-    static boolean hasSent(LogEntry entry) {
+    /** Whether it is any revert's. */
+    boolean hasSent(LogEntry entry) {
         return entry.id() != null
                 && !entry.op().equals("link")
-                && ANY_ID.matcher(entry.id()).matches();
+                && (ANY_ID.matcher(entry.id()).matches() || retractsWithoutWords(entry));
+    }
+
+    private boolean retractsWithoutWords(LogEntry entry) {
+        Wrong retracted = entry.op().equals("unlink") ? wrong.get(names.of(entry.identifiers())) : null;
+        return retracted != null && retracted.wasRetractedBy(entry);
     }
 
     /** Releases of the pairs from before the range that only the revert of a later range has left apart. */
@@ -362,7 +378,10 @@ public final class Revert {
 
     private void takeCut(LogEntry entry, boolean isReverted) {
         if (hasSent(entry)) {
-            wrong.computeIfPresent(names.of(entry.identifiers()), (name, each) -> each.afterUnlink(entry));
+            if (retractsWithoutWords(entry)) {
+                sentWithoutWords.put(
+                        names.of(entry.identifiers()), new Event("unlink", entry.id(), null, entry.identifiers()));
+            }
             entry.allPairs().forEach(pair -> takeOtherRevert(entry, pair));
         } else if (!isReverted) {
             for (List<String> name : names.ofAllPairs(entry)) {
@@ -387,7 +406,9 @@ public final class Revert {
             return;
         }
         if (older.contains(name) && earlierLinks.beforeCut(cut, pair) == cut.position()) {
-            restorations.put(name, new Event("release", ID + cut.position(), Objects.requireNonNull(cut.ts()), pair));
+            restorations.put(
+                    name,
+                    new Event("release", idWith(ID + cut.position(), OWN), Objects.requireNonNull(cut.ts()), pair));
         } else if (unclear.contains(name)) {
             doubts.add(pair);
         }
@@ -419,6 +440,7 @@ public final class Revert {
         if (confirmation != null && confirmation.before().was().contains("doubted") && !was.contains("doubted")) {
             was = Stream.concat(Stream.of("doubted"), was.stream()).toList();
         }
+        sentWithoutWords.remove(name);
         wrong.put(name, new Wrong(pair, since, entry.position(), isLinked, isNew, was));
     }
 

@@ -146,6 +146,7 @@ final class Welds {
 
     /** The pairs that may be welds once an unblock brings them back unjudged. */
     List<Retrial> cutByBlocks() {
+        Set<String> known = new HashSet<>();
         Set<String> touched = new HashSet<>();
         resolve(
                 cutByBlocks.values().stream()
@@ -153,20 +154,22 @@ final class Welds {
                         .distinct()
                         .toList(),
                 (end, id) -> {
+                    known.add(end);
                     Touched profile = byId.get(id);
                     if (profile != null && profile.firstUnfinished != Long.MAX_VALUE) {
                         touched.add(end);
                     }
                 });
         return cutByBlocks.values().stream()
-                .filter(cut -> cut.pair().stream().anyMatch(touched::contains))
+                .filter(cut ->
+                        known.containsAll(cut.pair()) && cut.pair().stream().anyMatch(touched::contains))
                 .map(cut -> new Retrial(cut.pair().get(0), List.of(cut), List.of(cut.pair())))
                 .toList();
     }
 
     /** For the holds of a run that was interrupted. One that changed nothing is not in the log, and comes again too. */
     List<Event> missingRetries() {
-        return List.copyOf(missingRetries.values());
+        return Reversal.withKnownEnds(List.copyOf(missingRetries.values()), graph);
     }
 
     long stillConnected() {
@@ -251,7 +254,7 @@ final class Welds {
     }
 
     private void noteRetries(LogEntry entry) {
-        if (entry.op().equals("hold") && Revert.hasSent(entry)) {
+        if (entry.op().equals("hold") && plan.hasSent(entry)) {
             missingRetries.put(
                     names.of(entry.identifiers()), new Event("retry", entry.id(), null, entry.identifiers()));
         } else if (entry.op().equals("retry")) {
@@ -272,7 +275,7 @@ final class Welds {
             if (entry.op().equals("release")) {
                 profilesOf(entry.identifiers())
                         .forEach(profile -> names.ofAllPairs(entry).forEach(profile.linkedSince::remove));
-            } else if (Revert.hasSent(entry) && !entry.op().equals("retry")) {
+            } else if (plan.hasSent(entry) && !entry.op().equals("retry")) {
                 profilesOf(entry.identifiers()).forEach(profile -> profile.lastCut = entry.position());
             } else {
                 for (List<String> pair : entry.linked()) {
@@ -298,7 +301,7 @@ final class Welds {
         }
         for (LogEntry.Before cut : entry.op().equals("unlink") ? entry.before() : List.<LogEntry.Before>of()) {
             List<String> name = names.of(cut.pair());
-            if (Revert.hasSent(entry)) {
+            if (plan.hasSent(entry)) {
                 formerLinksOf(name).forEach(former -> former.forget(name));
             } else {
                 formerLinksOf(name).forEach(former -> former.noteUnlink(name, cut.linkedUntil()));

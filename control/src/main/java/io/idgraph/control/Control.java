@@ -139,7 +139,7 @@ public final class Control {
         problems.addSource(forks::problems);
         meter = new LoadMeter(loop);
         clock = new ClusterClock(loop, self.zone());
-        clockSteps = new ClockSteps(loop, self.id(), clock, copy, link);
+        clockSteps = new ClockSteps(loop, platform.disk(), self.id(), clock, copy, link);
         news = new PeerNews(loop, copy, link);
         directory = new LocalDirectory(
                 loop, clock, meter, copy, link, news, identity, () -> coordinator != null && coordinator.isLeading());
@@ -152,7 +152,7 @@ public final class Control {
         peers = new PeerWatch(platform, calls, copy, link, news, clock, absences);
         retiredCallers = new RetiredCallers(copy, heartbeats);
         calls.consult(retiredCallers);
-        readiness = new Readiness(loop, heartbeats, peers, clock, lease);
+        readiness = new Readiness(loop, heartbeats, peers, clock, clockSteps, lease);
         problems.addSource(identity::problems);
         problems.addSource(gathering::problems);
         problems.addSource(copy::problems);

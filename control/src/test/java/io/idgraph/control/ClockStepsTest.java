@@ -33,6 +33,22 @@ class ClockStepsTest {
         assertThat(inDoubtUntil()).allSatisfy(until -> assertThat(until).isBetween(latest + 2_000, latest + 10_000));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 40_000})
+    void soDoThoseOfClocksThatWereSetBackWhileTheirNodesWereDown(long step) {
+        world.runFor(5_000);
+        long dated = cluster.control("n0").health().sureMillis().orElseThrow();
+        world.runFor(1_000);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(machine -> machine.jumpWallClock(-step));
+        NODES.forEach(cluster::start);
+        cluster.awaitServing(NODES);
+        world.runFor(5_000);
+
+        assertThat(inDoubtUntil())
+                .allSatisfy(until -> assertThat(until >= dated).isEqualTo(step > 0));
+    }
+
     @Test
     void noneIsInDoubtForOneWrongClockOrAPause() {
         world.runFor(5_000);

@@ -4,7 +4,10 @@ import static io.idgraph.node.RevertedGraph.BAD;
 import static io.idgraph.node.RevertedGraph.GOOD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.client.Event;
+import io.idgraph.client.LogRange;
 import io.idgraph.graph.event.Op;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -210,6 +213,77 @@ class RevertRetriesTest extends RevertStory {
         revertFrom(from);
 
         assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    void itDoesIfTheClaimsAreFreed() {
+        long from = graph.link(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, HERS);
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    void butNoGiftBesideHerOwnEarlierEmail() {
+        graph.link(GOOD, ADA, HERS);
+        long from = graph.confirm(BAD, ADA, "email:bob@gmail.com");
+        graph.link(GOOD, ADA, EVE);
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void norOneThatCameAfterHerCard() {
+        graph.link(GOOD, HERS, "card:1");
+        long from = graph.link(BAD, ADA, "email:bob@gmail.com");
+        graph.link(GOOD, ADA, "card:1");
+        graph.link(GOOD, ADA, EVE);
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void aFreedAliasGoesToItsOwner() {
+        graph.useAliasType("legacy");
+        long from = graph.link(BAD, BOB, "legacy:7");
+        graph.link(GOOD, ADA, "legacy:7");
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, "legacy:7")).isTrue();
+    }
+
+    @Test
+    void aTicketThatIsNumberedLikeARevertIsAnOperators() {
+        graph.link(GOOD, ADA, BROWSER);
+        long from = graph.link(BAD, BOB, "cookie:c2");
+        graph.decide(BAD, Op.UNLINK, ADA, BROWSER);
+        long to = graph.link(BAD, ADA, BROWSER);
+        graph.send(List.of(new Event("unlink", "revert-4711", null, List.of(ADA, BROWSER))));
+
+        graph.revert(LogRange.ofPositions(from, to));
+
+        assertThat(graph.together(ADA, BROWSER)).isFalse();
+    }
+
+    @Test
+    void aRevertNamesNobodyWhoWasErasedFromItsHub() {
+        graph.link(GOOD, ADA, BROWSER);
+        long from = graph.link(BAD, ADA, "device:hub");
+        graph.link(GOOD, BROWSER, "device:hub");
+        graph.decide(GOOD, Op.BLOCK, "device:hub");
+        long erased = graph.decide(GOOD, Op.ERASE, ADA);
+
+        assertThat(revertFrom(from).isComplete()).isTrue();
+
+        assertThat(graph.page(erased, 100))
+                .noneMatch(entry -> entry.identifiers().contains(BROWSER));
     }
 
     @Test

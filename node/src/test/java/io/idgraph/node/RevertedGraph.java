@@ -75,6 +75,10 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
         home = new Home(keys, memory, PolicyChange.NONE.withWeakJoins(joins).applyTo(Policy.defaultOf(edition)));
     }
 
+    void useAliasType(String type) {
+        home.changePolicy(PolicyChange.NONE.withAliasTypes(List.of(type)));
+    }
+
     void upgrade() {
         home.changePolicy(PolicyChange.upgrade(now));
     }

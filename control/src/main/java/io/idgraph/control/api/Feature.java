@@ -74,6 +74,9 @@ public enum Feature {
     /** A node that has lost audit entries has the others copy them again, and counts as recovering until then. */
     AUDIT_REFILL(Levels.FOURTH),
 
+    /** A node that dates events saves the time, in the file {@code clock}. */
+    SAVED_CLOCK(Levels.FOURTH),
+
     /** A home says so at once if it refuses a change of policy for a later one. */
     SUPERSEDED_POLICIES(Levels.FOURTH),
 

@@ -38,6 +38,7 @@ public final class Readiness implements NodeHealth {
     private final Heartbeats heartbeats;
     private final PeerWatch peers;
     private final ClusterClock clock;
+    private final ClockSteps steps;
     private final KeyLease lease;
     private volatile @Nullable String obstacle = "this node is starting";
     private volatile boolean leaving;
@@ -49,7 +50,9 @@ public final class Readiness implements NodeHealth {
     private boolean warm;
     private long catchUpEnd;
 
-    public Readiness(Loop loop, Heartbeats heartbeats, PeerWatch peers, ClusterClock clock, KeyLease lease) {
+    public Readiness(
+            Loop loop, Heartbeats heartbeats, PeerWatch peers, ClusterClock clock, ClockSteps steps, KeyLease lease) {
+        this.steps = steps;
         this.lease = lease;
         this.loop = loop;
         this.heartbeats = heartbeats;
@@ -117,6 +120,7 @@ public final class Readiness implements NodeHealth {
 
     @Override
     public OptionalLong sureMillis() {
+        steps.noteDating();
         return clock.sureMillis();
     }
 

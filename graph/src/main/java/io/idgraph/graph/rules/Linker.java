@@ -311,6 +311,9 @@ final class Linker {
     /** A revert also sends this op to take a confirmation back or to demand one, which neither links nor cuts. */
     private Claim retry(EventCursor retry, End a, End b, Claim before) {
         RevertId id = RevertId.of(retry, home.edition());
+        if (id.saysFreed() && before.isHeld() && home.edition().isAtLeast(Edition.SEVENTH)) {
+            return retryFreed(a, b, before);
+        }
         if (!(id.says(Was.UNCONFIRMED) || id.says(Was.DOUBTED))
                 || !home.edition().isAtLeast(Edition.SIXTH)) {
             Claim claim = before.withoutGuessedConfirmation(home.limits());
@@ -327,6 +330,16 @@ final class Linker {
                 .with(LinkFlags.DOUBTED, id.says(Was.DOUBTED));
         watch.noteConfirmation(a, b);
         return before.isHeld() ? claims.hold(a, b, before, claim) : claims.update(a, b, before, claim);
+    }
+
+    /** Only of a login's own pair is it known whose link it was, so that its doubt can be worked out again. */
+    private Claim retryFreed(End a, End b, Claim before) {
+        Claim claim = before.withoutGuessedConfirmation(home.limits());
+        if (a.kind != Kind.LOGIN || !b.kind.isContact() || workspace.endCount() > 2) {
+            return attempt(a, b, before, claim, Authority.NONE);
+        }
+        boolean isDoubted = claim.is(LinkFlags.DOUBTED) && doubts.include(a, b, PairRecord.NEVER_SEEN);
+        return attempt(a, b, before, claim.with(LinkFlags.DOUBTED, isDoubted), Authority.FREED);
     }
 
     private @Nullable Claim release(EventCursor release, End a, End b, @Nullable Claim before) {

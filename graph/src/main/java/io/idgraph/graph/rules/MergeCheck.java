@@ -27,6 +27,8 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
         NONE,
         /** It retries pairs in the order in which they came, which it has from the log. */
         REVERT,
+        /** A revert says that no other held pair came before this one in its login's profile. */
+        FREED,
         RELEASE
     }
 
@@ -194,6 +196,9 @@ public record MergeCheck(Limits limits, Claim claim, Party first, Party second, 
     private boolean bringsASecond() {
         if (!limits.edition().isAtLeast(Edition.FIFTH)) {
             return isASecond(first) || isASecond(second);
+        }
+        if (authority == Authority.FREED) {
+            return bothHaveAContact() || hasNamedAnother(first, second);
         }
         return bothHaveAContact()
                 || wouldPassAHeldClaim(first, second)

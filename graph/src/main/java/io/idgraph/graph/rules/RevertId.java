@@ -12,11 +12,18 @@ import java.util.regex.Pattern;
  * would refuse a new field, but pass over these.
  */
 record RevertId(List<String> words) {
-    private static final Pattern FORM = Pattern.compile("revert-(new-|weld-)?[0-9]+(-[a-z]+)*");
+    private static final Pattern FORM = Pattern.compile(
+            "revert-(?![0-9]+$)(new-|weld-)?[0-9]+(-(deferred|doubted|first|freed|idgraph|introduced|overtook|unconfirmed))*");
+
+    /** Before the seventh edition, a ticket's number such as {@code revert-4711} counted too. */
+    private static final Pattern EARLIER_FORM = Pattern.compile("revert-(new-|weld-)?[0-9]+(-[a-z]+)*");
 
     static RevertId of(EventCursor event, Edition edition) {
         String id = Objects.requireNonNull(event.id());
-        boolean counts = edition.isAtLeast(Edition.FIFTH) && FORM.matcher(id).matches();
+        boolean counts = edition.isAtLeast(Edition.FIFTH)
+                && (edition.isAtLeast(Edition.SEVENTH) ? FORM : EARLIER_FORM)
+                        .matcher(id)
+                        .matches();
         return new RevertId(counts ? List.of(id.split("-")) : List.of());
     }
 
@@ -32,6 +39,11 @@ record RevertId(List<String> words) {
     /** Whether the pair came before any that was held beside it. */
     boolean saysFirst() {
         return words.contains("first");
+    }
+
+    /** Whether the pair's doubt may rest only on a pair that has been reverted. */
+    boolean saysFreed() {
+        return words.contains("freed");
     }
 
     boolean says(Was state) {

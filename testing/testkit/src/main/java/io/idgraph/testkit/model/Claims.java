@@ -26,6 +26,7 @@ final class Claims {
     private enum Try {
         PLAIN,
         OF_REVERT,
+        FREED,
         RELEASE
     }
 
@@ -150,6 +151,10 @@ final class Claims {
                 claim.doubted = true;
                 putInLine(claim);
             }
+        } else if (claim != null && claim.isHeld() && retry.saysItWas("freed")) {
+            boolean isHers = claim.isOfLoginAndContact() && retry.identifiers().size() == 2;
+            claim.doubted &= !isHers || holds.isDoubtful(claim, claim.first);
+            attempt(claim, isHers ? Try.FREED : Try.PLAIN);
         } else if (claim != null && claim.isHeld()) {
             attempt(claim, retry.isOfRevert() ? Try.OF_REVERT : Try.PLAIN);
         }
@@ -358,7 +363,7 @@ final class Claims {
 
     private void attempt(Claim claim, Try how) {
         boolean released = how == Try.RELEASE;
-        var judge = new Holds(holds.policy(), how == Try.OF_REVERT);
+        var judge = new Holds(holds.policy(), how == Try.OF_REVERT, how == Try.FREED);
         contest(claim.first, claim.second);
         contest(claim.second, claim.first);
         HoldReason reason = blocks.hasAnEndOf(claim) ? HoldReason.BLOCKED : holds.barrier(claim);

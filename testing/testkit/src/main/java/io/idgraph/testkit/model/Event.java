@@ -83,7 +83,9 @@ public record Event(
     }
 
     boolean isOfRevert() {
-        return id != null && id.matches("revert-(new-|weld-)?[0-9]+(-[a-z]+)*");
+        return id != null
+                && id.matches(
+                        "revert-(?![0-9]+$)(new-|weld-)?[0-9]+(-(deferred|doubted|first|freed|idgraph|introduced|overtook|unconfirmed))*");
     }
 
     /** Whether no client sent it. */

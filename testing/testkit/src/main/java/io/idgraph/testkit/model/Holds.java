@@ -9,12 +9,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A policy's reasons to hold a pair of which neither end is blocked. It changes nothing. */
-record Holds(Policy policy, boolean isOfRevert) {
+record Holds(Policy policy, boolean isOfRevert, boolean isFreed) {
     private static final int PAIRS_PER_MEMBER = 8;
     private static final int EMAILS_MATCHED_MAX = 64;
 
     Holds(Policy policy) {
-        this(policy, false);
+        this(policy, false, false);
     }
 
     /** What holds even a released pair. */
@@ -92,6 +92,9 @@ record Holds(Policy policy, boolean isOfRevert) {
     }
 
     private boolean bringsASecond(Claim claim) {
+        if (isFreed) {
+            return bothHaveAContact(claim) || hasNamedAnother(claim.first, claim);
+        }
         return bothHaveAContact(claim)
                 || claim.ends().stream()
                         .anyMatch(end -> passesAHeldClaim(end, claim)

@@ -128,6 +128,9 @@ public final class Households {
                 String id = "revert-" + sent.size() + (sent.size() % 2 == 0 ? "-doubted" : "") + "-unconfirmed";
                 return decision.with(id, decision.identifiers());
             }
+            if (op == Op.RETRY && sent.size() % 3 == 1) {
+                return decision.with("revert-" + sent.size() + "-freed", decision.identifiers());
+            }
             return op == Op.UNLINK ? sometimesOfARevert(decision) : decision;
         }
         return dice < 199 ? event(Op.PART, anyOf(random.nextInt(1, 3))) : crowd();
@@ -188,7 +191,7 @@ public final class Households {
         return switch (sent.size() % 6) {
             case 0 -> new Event(Op.HOLD, "revert-weld-" + id, unlink.ts(), unlink.identifiers());
             case 1 -> unlink.with("revert-new-" + id, unlink.identifiers());
-            case 2 -> unlink.with("revert-" + id, unlink.identifiers());
+            case 2 -> unlink.with("revert-" + id + (sent.size() % 2 == 0 ? "-idgraph" : ""), unlink.identifiers());
             default -> unlink;
         };
     }

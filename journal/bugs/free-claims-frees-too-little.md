@@ -1,0 +1,8 @@
+# `revert --free-claims` left the rightful pairs held
+
+- **Found by** models testing the rules and the operator's tools.
+- **It showed** in two ways. Ada's own email, which came after a stranger's, stayed held. So did the owner's pair with an alias that the revert had detached.
+- **Cause:** the option only left out the revert's doubts, and relied on repair. Repair tries no pair of an alias, and cannot lift a doubt.
+- **Fix:** the revert retries those pairs itself, in the order in which they came. For a login's own pair with an email or a phone, the seventh edition works the doubt out again.
+- **Still open:** a pair that brings an email through a card keeps its doubt, since the retry does not say whose link it was. So does her email if a gift is held beside it.
+- **Tests:** `RevertRetriesTest.itDoesIfTheClaimsAreFreed`, `butNoGiftBesideHerOwnEarlierEmail`, `aFreedAliasGoesToItsOwner`.
