@@ -248,15 +248,15 @@ def test_links_wait_for_the_time_if_it_is_refused_once(stubs: Stubs) -> None:
     assert [(seen.path, "sent_at" in seen.query) for seen in stub.seen[2:]] == [("/v1/tenants/shop/events", True)]
 
 
-@pytest.mark.parametrize(("wait", "named"), [(0, "9"), (2, "5")])
+@pytest.mark.parametrize(("idle", "wait", "named"), [(1.5, 0, "9"), (1.5, 2, "5"), (60, 2, "9")])
 def test_links_that_had_to_wait_mean_the_tenant_of_their_beginning(
-    stubs: Stubs, clock: Clock, wait: int, named: str
+    stubs: Stubs, clock: Clock, idle: float, wait: int, named: str
 ) -> None:
     stub = stubs(saved)
     stub.fixed["/v1/key"] = {"last_deletion": 5}
     shop = Client(stub.url, "key").tenant("shop")
     shop.send([link(1)])
-    clock.sleep(3)
+    clock.sleep(idle)
     del stub.fixed["/v1/key"]
     stub.script = first(error(503, "unavailable", wait), Reply({"last_deletion": 9}))
     shop.send([link(2)])

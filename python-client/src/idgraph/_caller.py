@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from enum import Enum, auto
+from math import inf
 from time import monotonic, sleep
 from typing import Generic
 
@@ -24,7 +25,9 @@ FIRST_LOOKUP_SECONDS = 0.5
 OTHER_CLOCK_SECONDS = 2.0
 # Short, since links fail while their dates are too old, and retries if they name an outdated deletion.
 CLOCK_KEPT_SECONDS = 1.0
-# For so long a call prefers a fresh number of the last deletion, since an idle client's may be very old.
+# After longer, a client has been idle, and may have missed a deletion from before its next call.
+DELETION_CURRENT_SECONDS = 2.0
+# For so long a call prefers to ask for the last deletion, since the number that was heard is a moment old.
 FAILOVER_SECONDS = 1.0
 # A node gives up a call 7 seconds after its `sent_at`.
 EXPIRY_SECONDS = 8.0
@@ -105,6 +108,7 @@ class Caller:
         # The time that each node last told, and when it did.
         self._told: dict[str, tuple[int | None, float]] = {}
         self._last_deletion_heard: int | None = None
+        self._deletion_current_until = -inf
 
     def call(self, call: Call[T]) -> Answer[T]:
         """A dated call fails only once none of its attempts can come after whatever the program does next."""
@@ -138,7 +142,7 @@ class Caller:
         retry_for = self.retry_for if call.retry_for is None else call.retry_for
         deadline = monotonic() + retry_for
         patience = min(FIRST_LOOKUP_SECONDS, retry_for / 2) if call.kind is Kind.LOOKUP else self.timeout
-        failover_end = monotonic() + FAILOVER_SECONDS
+        failover_end = monotonic() + FAILOVER_SECONDS if monotonic() < self._deletion_current_until else inf
         backoff = FIRST_BACKOFF_SECONDS
         upload = 0
         blamed = set(call.blamed)
@@ -242,4 +246,5 @@ class Caller:
     def _ask_time(self, node: str, seconds: float) -> int | None:
         told = self.router.send(node, _CLOCK, seconds).value
         self._last_deletion_heard = told.last_deletion
+        self._deletion_current_until = monotonic() + DELETION_CURRENT_SECONDS
         return told.now

@@ -29,7 +29,7 @@ final class Caller {
     /** By then the node has given up a call that said when it was sent. */
     private static final Duration EXPIRY = RoutedCall.NODE_WAIT.plusSeconds(1);
 
-    /** For so long a call prefers a fresh number of the last deletion, since an idle client's may be very old. */
+    /** For so long a call prefers to ask for the last deletion, since the number that was heard is a moment old. */
     private static final Duration FAILOVER = Duration.ofSeconds(1);
 
     private final Http http;
@@ -46,31 +46,25 @@ final class Caller {
 
     private final AtomicReference<Deadline> lastExpiry = new AtomicReference<>(Deadline.in(Duration.ZERO));
 
-    private volatile @Nullable Long lastDeletionHeard;
+    private final HeardDeletion lastDeletionHeard = new HeardDeletion();
 
     /** One call, from its first attempt to its last. */
     private final class Progress {
         final Attempts attempts;
-        private final @Nullable Long heardAtStart = lastDeletionHeard;
-        private final Deadline failoverEnd = Deadline.in(FAILOVER);
+        private final @Nullable Long heardAtStart = lastDeletionHeard.number();
+        final @Nullable Long currentAtStart;
 
         /** Until when one of them may still take effect. */
         Deadline doubtEnd = Deadline.now();
 
-        Progress(Attempts attempts) {
+        Progress(Attempts attempts, boolean asksForDeletion) {
+            currentAtStart = asksForDeletion ? lastDeletionHeard.hold() : null;
             this.attempts = attempts;
-        }
-
-        /** A call that could not even ask for the number still means the tenant of its beginning. */
-        void keepWaiting() {
-            if (failoverEnd.hasPassed()) {
-                attempts.keepTo(heardAtStart);
-            }
         }
 
         /** A node that has yet to hear of the finalized upgrade tells no number, but takes one. */
         Request next(Request request) {
-            Long heard = lastDeletionHeard;
+            Long heard = lastDeletionHeard.number();
             return attempts.next(request, heard == null ? heardAtStart : heard);
         }
     }
@@ -104,12 +98,18 @@ final class Caller {
 
     /** The same, for a caller that goes on from earlier calls, and handles some temporary failures itself. */
     <T> T call(RoutedCall<T> call, Attempts attempts, Predicate<IdgraphException> endsCall) {
-        Progress progress = new Progress(attempts);
+        Progress progress = new Progress(
+                attempts,
+                call.expires() || call.request().postsEvents() || call.request().equals(NodeTime.REQUEST));
         try {
             return repeat(call, progress, endsCall);
         } catch (RuntimeException failure) {
             awaitExpiry(progress.doubtEnd);
             throw failure;
+        } finally {
+            if (progress.currentAtStart != null) {
+                lastDeletionHeard.release();
+            }
         }
     }
 
@@ -138,10 +138,14 @@ final class Caller {
 
     /** Whether a retry can be kept from a successor without the ID of its tenant. */
     boolean numbersDeletions(Router.Way way) {
-        if (lastDeletionHeard == null) {
-            lastDeletionHeard = lastDeletion(way);
+        if (lastDeletionHeard.number() == null) {
+            hearDeletions(way);
         }
-        return lastDeletionHeard != null;
+        return lastDeletionHeard.number() != null;
+    }
+
+    void hearDeletions(Router.Way way) {
+        lastDeletionHeard.told(lastDeletion(way));
     }
 
     /** Null if the cluster numbers none, or a proxy bars the question. */
@@ -165,6 +169,7 @@ final class Caller {
         Set<URI> blamed = new HashSet<>();
         Duration upload = Duration.ZERO;
         boolean cameSlowly = false;
+        Deadline failoverEnd = Deadline.in(FAILOVER);
         for (long backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, BACKOFF_MILLIS_MAX)) {
             URI node = call.way().pick(blamed);
             if (blamed.contains(node)) {
@@ -180,7 +185,7 @@ final class Caller {
                 return Objects.requireNonNull(answer.body());
             }
             if (attempts.startOverAfter(failure)) {
-                lastDeletionHeard = attempts.lastDeletion();
+                lastDeletionHeard.told(attempts.lastDeletion());
                 continue;
             }
             if (endsCall.test(failure)) {
@@ -215,7 +220,10 @@ final class Caller {
             }
             policy.onRetry().accept(failure);
             Deadline.in(pause).await();
-            progress.keepWaiting();
+            // A call that could not even ask for the number still means the tenant of its beginning.
+            if (failoverEnd.hasPassed()) {
+                attempts.keepTo(progress.currentAtStart);
+            }
         }
     }
 
@@ -339,7 +347,7 @@ final class Caller {
                 new RoutedCall<>(router.toAnyNode(), NodeTime.REQUEST, Http.WHOLE, end, null),
                 end);
         if (told.body() != null) {
-            lastDeletionHeard = NodeTime.lastDeletionIn(told.body());
+            lastDeletionHeard.told(NodeTime.lastDeletionIn(told.body()));
         }
         return told;
     }

@@ -112,8 +112,10 @@ public final class MultiTenantWriter implements AutoCloseable {
 
     private final WriteBuffer buffer;
     private final WriteScheduler scheduler;
+    private final Caller caller;
 
     MultiTenantWriter(IdgraphClient client, Caller caller, EventFormat format, boolean withProfiles, int bufferBytes) {
+        this.caller = caller;
         buffer = new WriteBuffer(bufferBytes, true);
         scheduler = new WriteScheduler(
                 buffer,
@@ -135,6 +137,14 @@ public final class MultiTenantWriter implements AutoCloseable {
         return EventJson.isOneObject(event)
                 ? enqueue(tenant, event)
                 : CompletableFuture.completedFuture(EventJson.MALFORMED);
+    }
+
+    /**
+     * Asks the cluster for its last deletion of a tenant. A writer that may be idle calls this every second, so that events which
+     * it takes while the cluster is out of reach go to no tenant that is made meanwhile.
+     */
+    public void hearDeletions() {
+        caller.hearDeletions(caller.router().toAnyNode());
     }
 
     /** Lets a tenant that has failed take events again. To keep its order, first add again those that failed. */

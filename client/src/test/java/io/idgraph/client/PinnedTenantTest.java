@@ -47,17 +47,30 @@ class PinnedTenantTest {
     }
 
     @Test
-    void andAnyWriteThatWaitedForTheClusterMeanwhile() {
+    void andAnyChangeThatWaitedForTheClusterMeanwhile() {
         shop.send(LINK);
-        // The number that was heard is used without asking for a second.
-        Deadline.in(Duration.ofMillis(1_001)).await();
+        remakeDuringAnOutage();
+
+        failsAndSparesTheSuccessor(() -> shop.setQuota(new Quota(null, null, 1L)));
+    }
+
+    @Test
+    void butAClientThatWasIdleMeansTheTenantThatItFinds() {
+        shop.send(LINK);
+        Deadline.in(Duration.ofMillis(2_001)).await();
+        remakeDuringAnOutage();
+
+        shop.send(LINK);
+
+        assertThat(ofSuccessor).hasSize(1);
+    }
+
+    private void remakeDuringAnOutage() {
         node.behaviour = call -> {
             node.behaviour = this::answer;
             isRemade = true;
             return new Reply(503, "{\"error\":\"unavailable\"}", "1", false);
         };
-
-        failsAndSparesTheSuccessor(() -> shop.send(LINK));
     }
 
     private void failsAndSparesTheSuccessor(Runnable call) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -131,9 +132,13 @@ public final class KafkaCommand implements Callable<Integer> {
         int bufferBytes = KafkaSource.WRITER_BUFFER_BYTES;
         boolean stamps = outputTopic != null;
         if (tenantFrom != null) {
-            return Destination.namedBy(
-                    TenantSource.parse(tenantFrom),
-                    stamps ? client.writerWithProfiles(format, bufferBytes) : client.writer(format, bufferBytes));
+            TenantSource place = TenantSource.parse(tenantFrom);
+            var writer = stamps ? client.writerWithProfiles(format, bufferBytes) : client.writer(format, bufferBytes);
+            // It ends at a lasting refusal, which the next record meets too.
+            var _ = Executors.newSingleThreadScheduledExecutor(
+                            Thread.ofVirtual().factory())
+                    .scheduleWithFixedDelay(writer::hearDeletions, 0, 1, TimeUnit.SECONDS);
+            return Destination.namedBy(place, writer);
         }
         Tenant only = client.tenant(Objects.requireNonNull(tenant)).pinned();
         return Destination.oneTenant(

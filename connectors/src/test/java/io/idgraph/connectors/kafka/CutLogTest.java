@@ -138,6 +138,21 @@ class CutLogTest extends FeedFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "no later record is of the old history", withExceptions = AssertionError.class)
+    void orATailThatEndsJustAtTheSourcesPosition() {
+        kafka.produce(well, 5, "old");
+        kafka.elect(well, 5);
+        kafka.produce(well, 6, "second");
+        steps(3);
+
+        kafka.electFirstAgain(well, 5, 11, "first");
+        kafka.produce(well, 1, "last");
+        steps(5);
+
+        assertThat(saved).contains("first5");
+    }
+
+    @Test
     void butANewLeaderThatLostNothingRepeatsNothing() {
         kafka.produce(well, 2, "old");
         steps(2);
