@@ -15,7 +15,7 @@ class Ignored(Struct, frozen=True):
 
 # It can be in no cycle, so the collector need not scan the many that are in flight.
 class Result(Struct, frozen=True, gc=False):
-    """What became of one event. A refused one has a `reason` and a `message`. The fields of a profile need `profiles`."""
+    """What became of one event. A refused one has a `reason` and a `message`. The last three need `profiles`."""
 
     status: str
     position: int = 0

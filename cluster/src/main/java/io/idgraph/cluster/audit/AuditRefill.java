@@ -97,15 +97,22 @@ final class AuditRefill {
                 .i64(directory.diskIncarnations().getOrDefault(node, 0L))
                 .i64(damage);
         return calls.call(peer, Method.REPAIR_AUDIT, request, CALL_MILLIS)
-                .handle((reply, thrown) -> {
-                    boolean isOver = thrown == null
-                            ? reply.bool()
-                            : silences >= SILENCES_MAX || peers.down().contains(peer);
-                    return isOver
-                            ? CompletableFuture.completedFuture(true)
-                            : Futures.sleep(loop, POLL_MILLIS)
-                                    .thenCompose(_ -> ask(peer, damage, thrown == null ? 0 : silences + 1));
-                })
-                .thenCompose(next -> next);
+                .handle((reply, thrown) -> thrown != null ? Heard.NOTHING : reply.bool() ? Heard.DONE : Heard.NOT_YET)
+                .thenCompose(heard -> {
+                    boolean isSilent = heard == Heard.NOTHING;
+                    if (heard == Heard.DONE
+                            || (isSilent
+                                    && (silences >= SILENCES_MAX || peers.down().contains(peer)))) {
+                        return CompletableFuture.completedFuture(true);
+                    }
+                    return Futures.sleep(loop, POLL_MILLIS)
+                            .thenCompose(_ -> ask(peer, damage, isSilent ? silences + 1 : 0));
+                });
+    }
+
+    private enum Heard {
+        NOTHING,
+        NOT_YET,
+        DONE
     }
 }
