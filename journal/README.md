@@ -26,6 +26,8 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [expiry-set-aside](expiry-set-aside.md): why a first version of expiry was not released.
 - [seen-times](seen-times.md): where an identifier's last sighting is stored.
 - [sweeps](sweeps.md): finding what has expired.
+- [erasing-a-hub](erasing-a-hub.md): logging an erasure first, and dropping its held pairs afterwards.
+- [concealing-before-the-log](concealing-before-the-log.md): keeping erased values out of the log when links are resent.
 - [purges](purges.md): getting erased values off the disks.
 - [fenced-uploads](fenced-uploads.md): keeping a late upload from undoing a purge.
 - [restored-expiry](restored-expiry.md): what a restore knows of sweeps.

@@ -19,6 +19,7 @@ import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -284,6 +286,31 @@ class ColdHistoryTest {
         assertThat(cluster.failureOf("n0", service -> service.effectiveLog(shop, erasure - 1, 1)))
                 .isEqualTo(Failure.GONE);
         assertKeptWholeAfter(neighbour, 0);
+    }
+
+    /** A power loss can tear any write, and all replicas purge at about the same time. */
+    @Test
+    void aPurgeOverwritesNothingThatItKeeps() {
+        cluster.write("n0", shop, link(1, ADA));
+        write(shop, 10);
+        long erasure =
+                cluster.write("n0", shop, operator(Op.ERASE, "e", 2, ADA)).position(0);
+        write(shop, 20);
+        cluster.world.runFor(5_000);
+        Drive drive = cluster.world.machine("n0").drive();
+        Map<String, byte[]> before = coldFiles("n0").stream().collect(Collectors.toMap(name -> name, drive::contentOf));
+
+        cluster.call("n0", service -> service.changePolicy(shop, PolicyChange.NONE.withPurgeAfter(0)));
+        cluster.world.runFor(90_000);
+
+        assertKeptWholeAfter(shop, erasure);
+        assertThat(coldFiles("n0")).filteredOn(before::containsKey).isNotEmpty().allSatisfy(name -> {
+            byte[] now = drive.contentOf(name);
+            assertThat(IntStream.range(0, now.length)
+                            .filter(i -> now[i] != 0 && now[i] != before.get(name)[i])
+                            .count())
+                    .isZero();
+        });
     }
 
     @Test

@@ -45,16 +45,27 @@ class CrowdedErasureTest {
     }
 
     @Test
-    void noEpochTakesSoManyPairsThatItStallsTheShard() {
+    void itIsLoggedFirstAndNoEpochTakesItsHeldPairs() {
         crowd(4);
+        cluster.world.runFor(5_000);
         long before = fixture.describe(tenant).position();
 
-        long erasure = cluster.write("n0", tenant, operator(Op.ERASE, "e", 2, "login:ada"))
+        long erasure = cluster.write("n0", tenant, operator(Op.ERASE, "e", 2, "login:ada", KIOSK))
                 .position(0);
+        long link = cluster.write("n0", tenant, link(3, "cookie:a", "cookie:b")).position(0);
 
-        assertThat(erasure - before)
-                .as("pairs detached ahead")
+        assertThat(erasure).isEqualTo(before + 1);
+        assertThat(link - erasure)
+                .as("pairs dropped ahead of the next write")
+                .isLessThan(ErasurePlanner.HELD_PAIRS_MAX);
+        assertThat(fixture.describe(tenant).counts().held())
                 .isGreaterThan(4 * PER_WRITE - ErasurePlanner.HELD_PAIRS_MAX);
+        assertThat(cluster.resolve("n0", tenant, IdentityService.LATEST, KIOSK).profiles())
+                .containsOnlyNulls();
+        cluster.world.machine(cluster.leaderOfHome(tenant)).kill();
+        cluster.startStopped();
+        cluster.world.runFor(20_000);
+        assertThat(fixture.describe(tenant).counts().held()).isZero();
     }
 
     @Test

@@ -75,7 +75,17 @@ class PurgedToTest extends PurgeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the log always has her newest redelivery", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "only a slice can tell that it is a duplicate", withExceptions = AssertionError.class)
+    void aDuplicateLogsNoErasedValue() {
+        TenantEntry shop = tenantWithAda(1);
+        awaitPurge(shop, eraseAda(shop));
+
+        cluster.write("n0", shop, ERASURE);
+
+        assertThat(ada.onNodes()).isEmpty();
+    }
+
+    @Test
     void herOwnSteadyRedeliveriesDoNotHoldItBack() {
         TenantEntry shop = tenantWithAda(1);
         long erasure = eraseAda(shop);
@@ -85,10 +95,10 @@ class PurgedToTest extends PurgeFixture {
         });
     }
 
-    @Test
-    @ExpectedToFail(value = "it is logged with her values", withExceptions = AssertionError.class)
-    void norDoesOneRedeliveryUndoHerPurge() {
-        TenantEntry shop = tenantWithAda(1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void norDoesOneRedeliveryUndoHerPurge(int partitions) {
+        TenantEntry shop = tenantWithAda(partitions);
         long erasure = eraseAda(shop);
         awaitPurge(shop, erasure);
 
@@ -99,7 +109,6 @@ class PurgedToTest extends PurgeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "it counts as a new visit, though it is refused", withExceptions = AssertionError.class)
     void itFallsForARefusedLinkOfAnErasedAlias() {
         TenantEntry shop = tenantWithErasedAlias();
         long erasure = fixture.describe(shop).position();
@@ -148,7 +157,7 @@ class PurgedToTest extends PurgeFixture {
         });
         assertThat(ada.onNodes()).isEmpty();
 
-        cluster.write("n0", shop, link(10, "login:bob"));
+        cluster.write("n0", shop, suppression);
         assertThat(fixture.describe(shop).purgedTo()).as("after a redelivery").isLessThan(his);
     }
 

@@ -26,7 +26,7 @@ public interface ObjectStore {
                         all.stream().filter(one -> one.compareTo(child) > 0).toList());
     }
 
-    /** Does nothing if there is no such object. */
+    /** Removes it durably. Does nothing if there is no such object. */
     CompletableFuture<Void> delete(String name);
 
     /** Begins an upload that anybody can abort. It stores no content yet. The name must lie in a folder. */

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.admission;
 
 import io.idgraph.cluster.write.request.RequestPart;
+import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.EventWeight;
@@ -35,6 +36,7 @@ public final class Write {
     private int taken;
     private int saved;
     private boolean isTimeless;
+    private int erasureLeavingPairs = -1;
 
     public Write(EventBatch batch, RequestPart request, String spelling, long arrivedAt) {
         this(batch, request, spelling, arrivedAt, TimeLimit.NONE);
@@ -128,8 +130,17 @@ public final class Write {
     }
 
     void giveUp() {
+        // The next leader finishes an erasure that has begun.
+        boolean didNothing = taken == 0 && !isTimeless;
         result.completeExceptionally(
-                new ServiceException(taken == 0 ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE, ""));
+                new ServiceException(didNothing ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE, ""));
+    }
+
+    /** Has its next event, an erasure, leave its held pairs behind. Returns false if it does already. */
+    public boolean leaveHeldPairs() {
+        boolean isNews = erasureLeavingPairs != taken;
+        erasureLeavingPairs = taken;
+        return isNews;
     }
 
     /**
@@ -195,6 +206,9 @@ public final class Write {
             }
         }
         EventBatch events = taken - from == batch.count() ? batch : batch.slice(from, taken);
+        if (erasureLeavingPairs >= from) {
+            events = ErasurePlanner.leavingHeldPairs(events, erasureLeavingPairs - from);
+        }
         return new Part(this, events, request.slice(from, taken), weightTaken);
     }
 

@@ -11,7 +11,6 @@ import io.idgraph.wire.MalformedException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,13 +20,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A file of {@link Run}s. Only a purge changes it, in place. The methods that take a disk or a file block.
+ * A file of {@link Run}s. Only a purge changes it, by zeroing whole runs. The methods that take a disk or a file block.
  *
  * <pre>
  * file   a frame with the index, then one for each run
  * frame  a CRC-32C of the rest; the body's length; the body; perhaps zeros, which neither counts
  * index  the format's version; when the records were filed; each run, with its frame's length
- * run    the position that it follows, which a purge raises; its records
+ * run    the position that it follows, which the purges of earlier releases raised; its records
  * </pre>
  */
 final class ColdFile {
@@ -188,13 +187,8 @@ final class ColdFile {
                 .toList();
     }
 
-    /** Overwrites what the slot has through this position. */
-    static void wipe(Disk disk, DiskFile file, Slot slot, long through) throws IOException {
-        Optional<Run.Loaded> run = through < slot.run.through() ? load(disk, slot, slot.run) : Optional.empty();
-        byte[] rest = run.map(whole -> frame(whole.after(through, slot.file.name.feed()), new ByteWriter())
-                        .toBytes())
-                .orElse(new byte[0]);
-        file.write(slot.offset, Arrays.copyOf(rest, slot.bytes), 0, slot.bytes);
+    static void wipe(DiskFile file, Slot slot) throws IOException {
+        file.write(slot.offset, new byte[slot.bytes], 0, slot.bytes);
     }
 
     private static Optional<Run.Loaded> parse(Run listed, ByteReader frame) {

@@ -178,24 +178,29 @@ final class ColdHistory {
                 .thenAccept(this::add);
     }
 
-    /** Replaces the file by one with only the runs that are served. */
+    /** Replaces the file by one with only the runs that are served. If there is no room even for that, the runs must go. */
     CompletableFuture<?> compact(ColdFile file) {
+        return copyServedRuns(file, Map.of()).handle((_, _) -> file).thenCompose(this::delete);
+    }
+
+    /** Serves them from a new file, each without what it has through its bar. */
+    private CompletableFuture<Void> copyServedRuns(ColdFile file, Map<Slot, Long> bars) {
         List<Slot> live = file.slots.stream().filter(slot -> slot.isLive).toList();
+        List<Slot> wanted = live.stream()
+                .filter(slot -> bars.getOrDefault(slot, 0L) < slot.run.through())
+                .toList();
         return write(
                         file.filedMillis,
-                        () -> live.stream()
-                                .flatMap(slot -> ColdFile.load(disk, slot, slot.run).stream())
+                        () -> wanted.stream()
+                                .flatMap(slot -> ColdFile.load(disk, slot, slot.run)
+                                        .map(run -> run.after(bars.getOrDefault(slot, 0L), feed))
+                                        .stream())
                                 .toList())
-                .handle((smaller, _) -> {
-                    // If there is no room even for that, the runs must go.
+                .thenAccept(smaller -> {
                     live.forEach(slot -> runsOf(slot.run.tenant()).remove(slot));
-                    if (smaller != null) {
-                        add(smaller);
-                        damages += live.size() - smaller.slots.size();
-                    }
-                    return file;
-                })
-                .thenCompose(this::delete);
+                    add(smaller);
+                    damages += wanted.size() - smaller.slots.size();
+                });
     }
 
     CompletableFuture<?> delete(ColdFile file) {
@@ -208,7 +213,10 @@ final class ColdHistory {
                 .thenRun(() -> files.remove(file.name.number()));
     }
 
-    /** Overwrites all that is barred. That costs the purged tenants' bytes, and nothing for their neighbours'. */
+    /**
+     * Overwrites the runs that are barred, which costs nothing for their neighbours'. A file with a run that is only partly
+     * barred is replaced, since a power loss could tear that run on all replicas at once.
+     */
     CompletableFuture<?> wipe(Shard shard, ColdFile file) {
         Map<Slot, Long> bars = new LinkedHashMap<>();
         for (Slot slot : file.slots) {
@@ -220,22 +228,25 @@ final class ColdHistory {
         if (bars.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
+        if (bars.entrySet().stream()
+                .anyMatch(bar ->
+                        bar.getKey().isLive && bar.getValue() < bar.getKey().run.through())) {
+            return copyServedRuns(file, bars).thenCompose(_ -> delete(file));
+        }
         file.wipes++;
         return disk.offLoop(() -> disk.open(file.name.text()))
                 .thenCompose(open -> disk.offLoop(() -> {
-                            for (var bar : bars.entrySet()) {
-                                ColdFile.wipe(disk, open, bar.getKey(), bar.getValue());
+                            for (Slot slot : bars.keySet()) {
+                                ColdFile.wipe(open, slot);
                             }
                             return open;
                         })
                         .thenCompose(DiskFile::sync)
                         .whenComplete((_, _) -> open.close()))
                 .whenComplete((_, _) -> file.wipes++)
-                .thenRun(() -> bars.forEach((slot, bar) -> {
-                    slot.run = new Run(slot.run.tenant(), slot.run.seed(), bar, slot.run.through());
-                    if (slot.run.after() == slot.run.through()) {
-                        runsOf(slot.run.tenant()).remove(slot);
-                    }
+                .thenRun(() -> bars.keySet().forEach(slot -> {
+                    runsOf(slot.run.tenant()).remove(slot);
+                    slot.run = new Run(slot.run.tenant(), slot.run.seed(), slot.run.through(), slot.run.through());
                 }));
     }
 

@@ -9,6 +9,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Effects;
@@ -30,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Shows an erased value by its fingerprint in the later entries of a page of the log. The entries are kept as they came. */
+/** Shows an erased value by its fingerprint in the later entries of a page of the log. Most are kept as they came. */
 final class Concealment {
     /** Their identifiers are hashed in one turn of the loop. */
     private static final int EVENTS_PER_CALL = 2048;
@@ -62,8 +63,11 @@ final class Concealment {
     }
 
     LogEntry shown(LogEntry entry) {
-        if (floors.isEmpty()
-                || !(entry instanceof LogEntry.OfEvent(long position, Event saved, var origin, var notes))) {
+        if (!(entry instanceof LogEntry.OfEvent(long position, Event saved, var origin, var notes))) {
+            return entry;
+        }
+        int flags = Flags.asSent(saved.op(), saved.flags());
+        if (floors.isEmpty() && flags == saved.flags()) {
             return entry;
         }
         List<Identifier> shown = saved.identifiers().stream()
@@ -83,7 +87,7 @@ final class Concealment {
                 : saved.id();
         return new LogEntry.OfEvent(
                 position,
-                new Event(saved.op(), id, saved.ts(), shown, saved.flags(), saved.ignoredTs(), saved.shown()),
+                new Event(saved.op(), id, saved.ts(), shown, flags, saved.ignoredTs(), saved.shown()),
                 origin,
                 notes);
     }

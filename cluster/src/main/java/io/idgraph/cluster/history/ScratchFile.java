@@ -117,6 +117,7 @@ public final class ScratchFile {
                 .thenCompose(_ -> wipeFreeSlots())
                 .thenCompose(_ -> allWritten.thenCompose(_ -> file.sync()))
                 .exceptionally(_ -> {
+                    blankSlots.clear(); // A sync that fails may drop the zeros, and the next would not say so.
                     throw new ServiceException(Failure.UNAVAILABLE, "cannot write " + NAME);
                 });
         lastWipe = wiped.handle((_, _) -> true);

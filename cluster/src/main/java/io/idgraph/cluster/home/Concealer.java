@@ -9,7 +9,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import org.jspecify.annotations.Nullable;
 
-/** Takes erased values out of a tenant's retracted pairs. Only the end of a pass is replicated, and purges wait for that. */
+/** Takes erased values out of a tenant's retracted pairs, and drops the held pairs that erasures left. Only the end of a pass is replicated, and purges wait for that. */
 final class Concealer {
     /** A pass reads the whole pair table, so one serves many erasures. */
     private static final long REST_MILLIS = 60_000;
@@ -36,7 +36,7 @@ final class Concealer {
         Erasures erasures = home.rules().erasures();
         isBehind = isBehind(home);
         if (pass == null && isBehind && loop.millis() >= restsUntil) {
-            var search = new ConcealSearch(erasures.latest());
+            var search = new ConcealSearch(erasures);
             pass = new PacedSearch(
                     tenant,
                     sequencer,

@@ -93,6 +93,7 @@ final class MultiTenantWrites {
                                         .hasAmpleRoom(
                                                 shard.tenant(call.tenant(part)),
                                                 sequencer.bytesInFlight() + call.byteSize(part)))
+                        && !sequencer.hasErasedValues(call, part)
                         && sequencer.admitPastQueue(call.byteSize(part), call.spelling(part))) {
                     parts.set(part);
                     sequencerOfPart[part] = sequencer;

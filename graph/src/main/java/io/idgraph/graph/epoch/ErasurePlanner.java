@@ -8,6 +8,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.query.HeldPartners;
@@ -40,12 +41,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers what the rules read for erasures: the targets' profiles, their held pairs, and the profiles at the other ends.
@@ -72,6 +77,7 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
     private final Set<Long> holders = new HashSet<>();
     private final Map<Long, List<Long>> candidates = new TreeMap<>();
     private final Set<Long> handles = new HashSet<>();
+    private final Map<Long, ByteReader> records = new HashMap<>();
 
     private final Set<Long> pairKeys = new HashSet<>();
 
@@ -84,6 +90,10 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
     /** Whether a block or a part may turn a target's links into held pairs first. */
     private boolean mayHoldLinks;
 
+    /** Whether any of the erasures drops its held pairs itself. */
+    private boolean readsHeldPairs;
+
+    private boolean mayUnblock;
     private long bytes;
     private boolean tooLarge;
     private boolean anyWasRefused;
@@ -101,6 +111,11 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         reads = rounds.gather(this::draft);
         rounds.whenAnswered(this::fetchPartners);
         rounds.whenAnswered(this::probePartners);
+        if (home.limits().hasAliasTypes() && home.edition().isAtLeast(Edition.SEVENTH)) {
+            rounds.whenAnswered(this::searchAliases);
+            rounds.whenAnswered(this::fetchPartners);
+            rounds.whenAnswered(this::probePartners);
+        }
         rounds.whenAnswered(this::fetchTargets);
         for (EventBatch batch : batches) {
             for (EventCursor event = batch.cursor(); event.next(); ) {
@@ -109,7 +124,14 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         }
     }
 
-    /** The events to log ahead of a lone erasure that has too much to read. */
+    /** The batch in which this erasure reads no held pairs. It is the first cure for one that has too much to read. */
+    public static EventBatch leavingHeldPairs(EventBatch batch, int erasure) {
+        return batch.edited(event -> event.index() == erasure
+                ? new EventBatch.Edit(Flags.LEAVES_HELD_PAIRS, event.event().identifiers(), OptionalLong.empty())
+                : null);
+    }
+
+    /** The events to log ahead of a lone erasure that has too much to read, and has no other cure. */
     public EventBatch wayOut() {
         if (heldPairs.isEmpty()) {
             return Lifts.before(batches.getFirst(), rounds.position);
@@ -152,11 +174,13 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         if (event.op().isRemembered()) {
             copy(Table.OPS, Rules.opHash(keys, cursor).key(), _ -> {});
         }
+        mayUnblock |= event.op() == Op.UNBLOCK;
         if (event.op() != Op.ERASE) {
             identifiers.forEach(each ->
                     others.computeIfAbsent(keyOf(each), _ -> new ArrayList<>()).add(event));
             return;
         }
+        readsHeldPairs |= !ErasureTerms.leavesHeldPairs(home, cursor);
         OpHash op = Rules.opHash(keys, cursor);
         askWhetherKnown(op, isDuplicate -> {
             if (!isDuplicate) {
@@ -174,40 +198,71 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
 
     private void fetchTargets() {
         Map<Long, List<Named>> seekers = seekersByHandle();
-        Map<Long, Profile> records = new HashMap<>();
-        for (long handle : seekers.keySet()) {
-            copyProfile(handle, record -> {
-                Profile profile = Profile.read(keys, record);
-                records.put(handle, profile);
-                IntStream.range(0, mayHoldLinks ? profile.size() : 0)
-                        .forEach(member -> copyIndex(profile.members().get(member)));
-            });
-        }
-        rounds.whenAnswered(() -> searchTargets(seekers, records));
+        seekers.keySet().forEach(this::copyProfile);
+        rounds.whenAnswered(() -> searchTargets(seekers));
     }
 
-    private void searchTargets(Map<Long, List<Named>> seekers, Map<Long, Profile> records) {
-        if (home.position() != rounds.position) { // Another leader's epoch is changing the giants.
-            throw new OvertakenException();
-        }
-        ProfileReader giants = new ProfileReader();
+    private void searchTargets(Map<Long, List<Named>> seekers) {
         List<Target> targets = new ArrayList<>();
         seekers.forEach((handle, named) -> {
-            boolean isGiant = Slice.isGiant(handle) && giants.look(home.giants(), handle);
-            Profile record = isGiant ? giants.unpack(new Profile(keys)) : records.get(handle);
-            tooLarge |= isGiant && mayHoldLinks;
+            Profile record = profileAt(handle);
+            if (record == null) {
+                return;
+            }
+            if (mayHoldLinks && Slice.isGiant(handle)) {
+                tooLarge = true;
+            } else if (mayHoldLinks) {
+                IntStream.range(0, record.size())
+                        .forEach(member -> copyIndex(record.members().get(member)));
+            }
             for (Named seeker : named) {
-                int member = record == null
-                        ? IdentifierList.ABSENT
-                        : record.members().indexOf(seeker.identifier);
-                if (record != null && member != IdentifierList.ABSENT) {
+                int member = record.members().indexOf(seeker.identifier);
+                if (member != IdentifierList.ABSENT) {
                     targets.add(new Target(record.holderOf(member), member, seeker.alone));
                 }
             }
         });
-        if (!isLoneRefusal(targets)) {
+        if (!readsHeldPairs) {
+            targets.forEach(this::copyFirstPages);
+        } else if (!isLoneRefusal(targets)) {
             findHolders(targets);
         }
+    }
+
+    /** A held partner that is an alias may be erased too, with its own held pairs. */
+    private void searchAliases() {
+        List<Identifier> aliases = heldPairs.stream()
+                .flatMap(pair -> Stream.of(pair.a(), pair.b()))
+                .filter(end -> !tooLarge && home.limits().isOfAliasType(end.packed(), 0))
+                .filter(alias -> mayUnblock || !home.blocklist().isBlocked(alias))
+                .distinct()
+                .toList();
+        List<Target> targets = new ArrayList<>();
+        for (Identifier alias : aliases) {
+            for (long handle : candidates.getOrDefault(keyOf(alias), List.of())) {
+                Profile record = profileAt(handle);
+                int member = record == null
+                        ? IdentifierList.ABSENT
+                        : record.members().indexOf(alias);
+                if (record != null && member != IdentifierList.ABSENT) {
+                    targets.add(new Target(record.holderOf(member), member, true));
+                }
+            }
+        }
+        findHolders(targets);
+    }
+
+    /** A giant, or one that has been copied. */
+    private @Nullable Profile profileAt(long handle) {
+        if (home.position() != rounds.position) { // Another leader's epoch is changing the giants.
+            throw new OvertakenException();
+        }
+        if (Slice.isGiant(handle)) {
+            ProfileReader giants = new ProfileReader();
+            return giants.look(home.giants(), handle) ? giants.unpack(new Profile(keys)) : null;
+        }
+        ByteReader record = records.get(handle);
+        return record == null ? null : Profile.read(keys, record.fork());
     }
 
     /** An erasure that the rules will refuse reads no held pairs, and none may be detached for it. */
@@ -263,6 +318,16 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         }
     }
 
+    private void copyFirstPages(Target target) {
+        HeldPartners holder = HeldPartners.of(target.profile, target.member);
+        long pages = holders.add(holder.age()) ? Math.min(holder.pages(), ErasureTerms.PAGES_LISTED_MAX) : 0;
+        LongStream.rangeClosed(1, pages).forEach(page -> copyPage(holder, page));
+    }
+
+    private void copyPage(HeldPartners holder, long page) {
+        copy(Table.HELD, new PartnerPage(keyOf(holder.member()), holder.age(), page).key(keys), _ -> {});
+    }
+
     private void findPairs(HeldPartners holder) {
         readPages(holder, 0);
         if (holder.hasUnlisted()) {
@@ -274,7 +339,7 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         long end = Math.min(holder.pages() + 1, first + PAGES_PER_ROUND);
         for (long page = first; page < end && !tooLarge; page++) {
             if (page > 0) {
-                copy(Table.HELD, new PartnerPage(keyOf(holder.member()), holder.age(), page).key(keys), _ -> {});
+                copyPage(holder, page);
             }
             holder.ask(
                     rounds,
@@ -313,7 +378,7 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
 
     private void fetchPartners() {
         if (!tooLarge) {
-            candidates.values().forEach(found -> found.forEach(handle -> copyProfile(handle, _ -> {})));
+            candidates.values().forEach(found -> found.forEach(this::copyProfile));
         }
     }
 
@@ -335,12 +400,13 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
         }
     }
 
-    private void copyProfile(long handle, Consumer<ByteReader> taker) {
+    private void copyProfile(long handle) {
         if (!Slice.isGiant(handle) && handles.add(handle)) {
             copy(
                     Table.PROFILES,
                     keys.profile(handle),
-                    put -> taker.accept(
+                    put -> records.put(
+                            handle,
                             MutationCursor.at(put.array(), put.position()).record()));
         }
     }

@@ -3,6 +3,7 @@ package io.idgraph.graph.event;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 
@@ -52,7 +53,7 @@ final class BatchCheck {
         int flags = isLong ? in.u8() : Flags.NONE;
         int known = Flags.KNOWN
                 | (op == Op.LINK
-                        ? EventBatch.HAS_EXTRA
+                        ? EventBatch.HAS_EXTRA | ((flags & EventBatch.HAS_EXTRA) == 0 ? 0 : Flags.HAS_SENT_HASH)
                         : op == Op.ERASE ? EventBatch.HAS_EXTRA | Flags.IF_ONE_PERSON : 0);
         require((flags & ~known) == 0, "an event has an unknown flag");
         int identifiers = isLong ? in.u8() : (header & EventBatch.COUNT_MASK) + 1;
@@ -82,7 +83,10 @@ final class BatchCheck {
             int start = in.position();
             PackedIdentifier.skipChecked(in);
             require(
-                    i == 0 || PackedIdentifier.compare(in.array(), previous, in.array(), start) < 0,
+                    i == 0
+                            || PackedIdentifier.compare(in.array(), previous, in.array(), start) < 0
+                            || Fingerprint.isAt(in.array(), previous)
+                            || Fingerprint.isAt(in.array(), start),
                     "an event's identifiers repeat or are out of order");
             if (HashedEmails.isHash(in.array(), start)) {
                 requireNoAddressOf(in.array(), start, first);

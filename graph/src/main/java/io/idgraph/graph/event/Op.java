@@ -18,7 +18,7 @@ public enum Op {
     UNSUPPRESS(1),
     /** Only the system sends it. It takes the text out of the retracted pair of two fingerprints. */
     CONCEAL(2),
-    /** Only the system sends it. It drops a held pair ahead of an erasure that has too many for one epoch. */
+    /** Only the system sends it. It drops one of the held pairs of an erasure that has too many for one epoch. */
     DETACH(2),
     /** Holds linked pairs until they are tried again, so that a revert can have them judged anew. */
     HOLD(2);

@@ -21,7 +21,8 @@ public enum Flaw {
     NOT_READ(
             "the field is not read, since it may describe somebody other than the sender or has another name than the usual one"),
     INVALID_HASH("a SHA-256 is 64 hex digits with no prefix, or base64"),
-    EXPIRED("the event is older than the horizon of this type");
+    EXPIRED("the event is older than the horizon of this type"),
+    ERASED("the identifier is suppressed, or the event is older than its erasure");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

@@ -6,6 +6,7 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.profile.Seniors.Role;
 import io.idgraph.graph.profile.Standing;
+import io.idgraph.graph.table.Fingerprint;
 import java.util.Comparator;
 import java.util.List;
 
@@ -37,7 +38,8 @@ public final class Ranking implements Comparator<Identifier>, Seniors.Standings 
         boolean isAlias = !aliasTypes.isEmpty()
                 && PackedIdentifier.kind(packed, offset) == Kind.OTHER
                 && aliasTypes.contains(PackedIdentifier.type(packed, offset));
-        return isAlias ? Standing.ALIAS : standingIfNoAlias(packed, offset);
+        // A fingerprint stands for nobody.
+        return isAlias || Fingerprint.isAt(packed, offset) ? Standing.ALIAS : standingIfNoAlias(packed, offset);
     }
 
     /** A policy only lowers emails and own types. A browser stands for nobody, though it may be unshared. */

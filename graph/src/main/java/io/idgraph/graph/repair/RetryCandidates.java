@@ -7,7 +7,6 @@ import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.query.Finder;
-import io.idgraph.graph.query.OvertakenException;
 import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ProfileTally;
 import io.idgraph.graph.query.ReadOp;
@@ -71,8 +70,7 @@ final class RetryCandidates {
         ProfileTally ofA = profiles.get(pair.a());
         ProfileTally ofB = profiles.get(pair.b());
         if (ofA == null || ofB == null) {
-            // A leader that has been deposed still searches, while its successor changes the slices.
-            throw new OvertakenException();
+            return; // The pair has outlived an erased hub, or this leader has been deposed and will commit nothing.
         }
         Party a = ofA.party(pair.a());
         Party b = ofB.party(pair.b());

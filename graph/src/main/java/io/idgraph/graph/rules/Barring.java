@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.draft.IgnoredTimes;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Anchors;
@@ -66,6 +67,10 @@ final class Barring {
         int ignored = withCompany(event, ignoredBefore(home, event));
         // A suppressed person's new visits are no part of her erasure, which would else never count as purged.
         noteRedelivery(home, event, ignored | withoutNewVisits(home, event, leftOut));
+        if (home.edition().isAtLeast(Edition.SEVENTH)) {
+            // An alias without an anchor is no return, however new its link is.
+            noteRedelivery(home, event, Anchors.withUnanchored(home.limits(), event, leftOut) & ~leftOut);
+        }
         return suppress(home, event, leftOut | ignored);
     }
 
@@ -101,15 +106,20 @@ final class Barring {
 
     /** Notes the identifiers that are left out. Returns false, and gives the event its outcome, if that is all of them. */
     static boolean admit(Home home, EventCursor event, int leftOut, Outcomes.Builder outcomes) {
-        int expired = home.horizons().leftOutOf(event);
+        // A fingerprint has no type, and so no horizon. The value that it stands for gets the same outcome.
+        int covered =
+                home.edition().isAtLeast(Edition.SEVENTH) ? home.erasures().coveredOf(event) : 0;
+        int expired = home.horizons().leftOutOf(event) & ~covered;
         // The other aliases are left out only for want of their anchor.
         int aliases = leftOut & Anchors.aliasesOf(home.limits(), event);
-        int barred = (leftOut & ~aliases) | (aliases & expired) | erasedAmong(home, event, aliases);
+        int barred = (leftOut & ~aliases) | (aliases & (expired | covered)) | erasedAmong(home, event, aliases);
         int erased = 0;
         for (int rest = barred; rest != 0; rest &= rest - 1) {
             int i = Integer.numberOfTrailingZeros(rest);
             if ((expired & 1 << i) == 0 || home.erasures().isErased(event.array(), event.identifierOffset(i))) {
-                home.erasures().noteMention();
+                if (!Fingerprint.isAt(event.array(), event.identifierOffset(i))) {
+                    home.erasures().noteMention();
+                }
                 erased |= 1 << i;
             } else {
                 outcomes.noteLeftOut(event.array(), event.identifierOffset(i), event.identifierLength(i));
@@ -202,10 +212,10 @@ final class Barring {
 
     /** A login or an email takes the whole link with it. */
     private static int withCompany(EventCursor event, int set) {
-        return peopleAmong(event, set) == 0 ? set : all(event);
+        return peopleAmong(event, set) != 0 || (set != 0 && event.is(Flags.OF_ERASED_PERSON)) ? all(event) : set;
     }
 
-    private static int peopleAmong(EventCursor event, int set) {
+    static int peopleAmong(EventCursor event, int set) {
         int people = 0;
         for (int rest = set; rest != 0; rest &= rest - 1) {
             int i = Integer.numberOfTrailingZeros(rest);
@@ -217,7 +227,7 @@ final class Barring {
         return people;
     }
 
-    private static int all(EventCursor event) {
+    static int all(EventCursor event) {
         return (1 << event.identifierCount()) - 1;
     }
 }

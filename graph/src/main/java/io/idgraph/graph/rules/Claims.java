@@ -52,8 +52,7 @@ final class Claims {
         if (edge != Edges.ABSENT) {
             return Claim.of(a.profile().edges().mark(edge), a.profile().edges().flags(edge));
         }
-        byte[] value = knowEachOther(a, b) ? read(a, b, nameOf(a, b)) : null;
-        return value == null ? null : Claim.read(value, a.kind == Kind.EMAIL || b.kind == Kind.EMAIL);
+        return knowEachOther(a, b) ? storedHold(a, b) : null;
     }
 
     /** The last retraction of a pair that has this claim, or {@link PairRecord#NEVER_SEEN}. */
@@ -144,6 +143,36 @@ final class Claims {
         }
     }
 
+    /** The same for a held pair that has outlived a member. Each age is that of the member which the end was then. */
+    void dropOrphan(End a, long ageOfA, End b, long ageOfB, Claim held) {
+        slice.deletePair(keyOf(a, b), nameOf(a, b));
+        if (held.is(LinkFlags.ONCE_RETRACTED)) {
+            slice.deletePair(keyOf(a, b), nameOfPast(a, b));
+        }
+        release(a, ageOfA, b, held, ageOfA < ageOfB ? held.pageOfOlder() : held.pageOfYounger());
+        release(b, ageOfB, a, held, ageOfB < ageOfA ? held.pageOfOlder() : held.pageOfYounger());
+        home.counters().heldPairs--;
+    }
+
+    private void release(End end, long age, End partner, Claim held, long page) {
+        if (end.exists() && end.age() == age) {
+            tell(end, partner, new Passage(held, null, -1, held.mark()), page);
+        } else if (page != Partners.NOT_FILED) {
+            new PartnerPage(end.key, age, page).remove(slice, partner.identifier());
+        }
+    }
+
+    /** The pair's record if it is held, whatever its ends know of each other. */
+    @Nullable
+    Claim storedHold(End a, End b) {
+        byte[] value = read(a, b, nameOf(a, b));
+        return value == null ? null : Claim.read(value, a.kind == Kind.EMAIL || b.kind == Kind.EMAIL);
+    }
+
+    boolean wasLeaver(End end) {
+        return !home.erasures().leaversOf(end.array, end.offset).isEmpty();
+    }
+
     private long horizonOf(End a, End b) {
         return Math.max(home.horizons().of(a.array, a.offset), home.horizons().of(b.array, b.offset));
     }
@@ -184,6 +213,7 @@ final class Claims {
             boolean isRecent = held == null && (stored.is(LinkFlags.CONFIRMED) || Places.areLoginAndContact(a, b));
             stored = isRecent ? stored.with(Claim.RECENT, true) : stored;
             stored = Places.inLine(a, b, stored, home);
+            stored = held == null && (wasLeaver(a) || wasLeaver(b)) ? stored.withHeldAt(home.position()) : stored;
         }
         if (held == null || held.flags() != stored.flags() || held.claimant() != stored.claimant()) {
             stored = Objects.requireNonNull(tellEnds(a, b, held, stored, held == null ? 1 : 0, stored.mark()));

@@ -37,6 +37,7 @@ final class CurrentRules implements Rulebook {
     private @Nullable Cutter cutter;
     private @Nullable Remover remover;
     private @Nullable Eraser eraser;
+    private @Nullable Orphans orphans;
 
     CurrentRules(Decision decision) {
         this.decision = decision;
@@ -84,8 +85,13 @@ final class CurrentRules implements Rulebook {
                 claims.conceal(workspace.end(0), workspace.end(1));
                 decision.outcomes().add(Status.APPLIED);
             }
-            case DETACH -> remover().detach();
+            case DETACH -> remover().detach(event);
         }
+    }
+
+    @Override
+    public void dropOrphans(EventCursor event, long[] keys) {
+        orphans().dropAmong(event, keys);
     }
 
     /** A phone that only an introduction or a reverted link had brought was not hers. */
@@ -222,9 +228,16 @@ final class CurrentRules implements Rulebook {
 
     private Eraser eraser() {
         if (eraser == null) {
-            eraser = new Eraser(decision, remover(), new HeldPairs(decision, claims, this::upgrade));
+            eraser = new Eraser(decision, remover(), new HeldPairs(decision, claims, orphans(), this::upgrade));
         }
         return eraser;
+    }
+
+    private Orphans orphans() {
+        if (orphans == null) {
+            orphans = new Orphans(decision, claims, this::upgrade);
+        }
+        return orphans;
     }
 
     private Cutter cutter() {

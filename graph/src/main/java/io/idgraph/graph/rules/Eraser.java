@@ -3,6 +3,8 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.draft.Decision;
 import io.idgraph.graph.draft.End;
 import io.idgraph.graph.draft.IgnoredTimes;
+import io.idgraph.graph.draft.ProfileDraft;
+import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.EventCursor;
@@ -11,8 +13,11 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Erasure;
+import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.IgnoredSpans;
 import io.idgraph.graph.state.TaskList;
@@ -24,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +44,15 @@ final class Eraser {
 
     // Of the current event.
     private final Set<Identifier> heldPartners = new HashSet<>();
+    private final Set<Identifier> heldAliases = new TreeSet<>();
     private List<End> named = List.of();
     private long ts;
     private Times covered = Times.NONE;
     private IgnoredSpans.@Nullable Span ignored;
     private boolean onlyNamed;
+    private boolean leavesHeldPairs;
+    private boolean hasUnreadPartners;
+    private boolean listsPartners;
     private boolean suppresses;
     private boolean datesSuppressions;
 
@@ -63,9 +73,13 @@ final class Eraser {
         covered = isFifth && isOfRestore ? Tombstones.timesOf(id, ts) : Times.upTo(ts);
         ignored = isOfRestore && home.edition().isAtLeast(Edition.SIXTH) ? Tombstones.ignoredOf(id) : null;
         onlyNamed = event.is(Flags.ONLY_NAMED);
+        leavesHeldPairs = ErasureTerms.leavesHeldPairs(home, event);
+        hasUnreadPartners = false;
+        listsPartners = true;
         suppresses = event.is(Flags.SUPPRESS);
         datesSuppressions = isFifth && (!isOfRestore || Tombstones.datesASuppression(id));
         heldPartners.clear();
+        heldAliases.clear();
         long removedBefore = home.counters().removedIdentifiers;
         List<End> ends = IntStream.range(0, workspace.endCount())
                 .mapToObj(workspace::end)
@@ -79,11 +93,50 @@ final class Eraser {
             steps.repeat(named.size(), i -> prepareAliasesOf(named.get(i)));
             steps.repeat(named.size(), i -> remover.remove(named.get(i)));
         } else {
-            steps.repeat(workspace.draftCount(), i -> remover.forEachMember(workspace.draft(i), this::prepare));
-            steps.repeat(workspace.draftCount(), i -> remover.removeAll(workspace.draft(i)));
+            removeProfiles();
         }
         remover.saveAll();
+        steps.once(() -> {
+            List<Identifier> aliases = List.copyOf(heldAliases);
+            steps.repeat(aliases.size(), i -> eraseAlone(aliases.get(i)));
+        });
         steps.once(() -> finish(home.counters().removedIdentifiers - removedBefore));
+    }
+
+    private void removeProfiles() {
+        steps.repeat(workspace.draftCount(), i -> remover.forEachMember(workspace.draft(i), this::prepare));
+        steps.repeat(workspace.draftCount(), i -> remover.removeAll(workspace.draft(i)));
+    }
+
+    /** Its profile takes the place of the event's, which have been saved. Its own held partners had no tie to the person. */
+    private void eraseAlone(Identifier alias) {
+        End end = workspace.load(alias);
+        ProfileDraft twin = workspace.twinInTheWay(true);
+        if (!decision.profiles().prepareGiants(workspace)) {
+            steps.once(() -> eraseAlone(alias));
+        } else if (twin != null) {
+            new Splitter(decision).separate(twin);
+            steps.once(() -> eraseAlone(alias));
+        } else {
+            heldPartners.remove(alias);
+            named = List.of(end);
+            onlyNamed = false;
+            suppresses = false;
+            listsPartners = false;
+            removeProfiles();
+            remover.saveAll();
+        }
+    }
+
+    /** Whether only a block keeps the partner from being the target's alias. A blocked alias may be a placeholder. */
+    private boolean isHeldAlias(End partner, Claim held) {
+        return home.edition().isAtLeast(Edition.SEVENTH)
+                && partner.isAlias()
+                && home.limits().isOfAliasType(partner.array, partner.offset)
+                && partner.profile().size() == 1
+                && held.reason() == HoldReason.BLOCKED
+                && !partner.isBlockedIn(home)
+                && (held.linkedUntil() != 0 || partner.firstClaim().holder() == FirstClaim.NOBODY);
     }
 
     private void prepareAliasesOf(End anchor) {
@@ -105,16 +158,34 @@ final class Eraser {
         giveFloor(identifier, floor, suppressed);
         remover.dropLookupEntry(target);
         decision.work().addFullEvent();
-        heldPairs.dropAllOf(target, (partner, mark) -> {
+        if (leavesHeldPairs) {
+            long pages = isNamed(target) ? ErasureTerms.PAGES_LISTED_MAX : 0;
+            hasUnreadPartners |= heldPairs.abandonAllOf(target, pages, partner -> {
+                if (!isTarget(partner) && !home.erasures().isErased(partner.array, partner.offset)) {
+                    list(partner);
+                }
+            });
+            return;
+        }
+        heldPairs.dropAllOf(target, (partner, held) -> {
+            long mark = held.mark();
             if (!floor.include(mark)) {
                 home.erasures().erase(identifier, timesUpTo(target, mark), suppressed);
             }
-            if (isTarget(partner)) {
+            if (partner != null && isTarget(partner)) {
                 home.erasures().erase(partner.identifier(), timesUpTo(partner, mark), false);
-            } else if (heldPartners.size() <= Erasure.PARTNERS_LISTED_MAX && !isLinkedWithNamed(partner)) {
-                heldPartners.add(partner.profile().members().get(partner.member));
+            } else if (partner != null && isHeldAlias(partner, held)) {
+                heldAliases.add(partner.identifier());
+            } else if (partner != null) {
+                list(partner);
             }
         });
+    }
+
+    private void list(End partner) {
+        if (listsPartners && heldPartners.size() <= Erasure.PARTNERS_LISTED_MAX && !isLinkedWithNamed(partner)) {
+            heldPartners.add(partner.exists() ? partner.profile().members().get(partner.member) : partner.identifier());
+        }
     }
 
     /** The time that a member of the first edition is taken to have lies a day ahead, and would keep her from returning. */
@@ -168,6 +239,7 @@ final class Eraser {
                 .sorted(Identifier.STRONGEST_FIRST)
                 .limit(Erasure.PARTNERS_LISTED_MAX)
                 .toList();
-        decision.outcomes().addErasure(new Erasure(removed, listed, listed.size() < heldPartners.size()));
+        decision.outcomes()
+                .addErasure(new Erasure(removed, listed, hasUnreadPartners || listed.size() < heldPartners.size()));
     }
 }

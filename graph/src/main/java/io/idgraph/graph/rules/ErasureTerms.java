@@ -1,8 +1,10 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Shown;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Status;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells whether an erasure has met what its sender meant. */
 public final class ErasureTerms {
+    /** An erasure that leaves its held pairs reads so many pages of partners for each identifier that it names, to list them. */
+    public static final int PAGES_LISTED_MAX = 128;
+
     private ErasureTerms() {}
 
     /**
@@ -21,6 +26,10 @@ public final class ErasureTerms {
      */
     public static OpHash hashOfRefused(OpHash erasure) {
         return new OpHash(erasure.high(), ~erasure.low());
+    }
+
+    public static boolean leavesHeldPairs(Home home, EventCursor erasure) {
+        return erasure.is(Flags.LEAVES_HELD_PAIRS) && home.edition().isAtLeast(Edition.SEVENTH);
     }
 
     /**

@@ -15,6 +15,7 @@ import io.idgraph.graph.table.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Drops all held pairs of a member, in steps. Their other ends may be in profiles that the event does not name. */
 final class HeldPairs {
@@ -22,6 +23,7 @@ final class HeldPairs {
 
     private final Decision event;
     private final Claims claims;
+    private final Orphans orphans;
     private final Consumer<ProfileDraft> upgrade;
     private final PartnerRate partnerRate;
 
@@ -30,12 +32,13 @@ final class HeldPairs {
 
     private final End nearby = new End();
 
-    /** Hears of a pair just before it goes. */
+    /** Hears of a pair just before it goes. The partner is null if it has been erased. */
     interface Watcher {
-        void dropping(End partner, long mark);
+        void dropping(@Nullable End partner, Claim held);
     }
 
-    HeldPairs(Decision event, Claims claims, Consumer<ProfileDraft> upgrade) {
+    HeldPairs(Decision event, Claims claims, Orphans orphans, Consumer<ProfileDraft> upgrade) {
+        this.orphans = orphans;
         this.event = event;
         this.claims = claims;
         this.upgrade = upgrade;
@@ -57,6 +60,32 @@ final class HeldPairs {
                                 new PartnerPage(member.key, member.age(), page + 1L).partnersIn(event.slice()),
                                 watcher));
         event.steps().once(() -> dropUnlisted(member, 0, watcher));
+    }
+
+    /**
+     * Makes them {@link Orphans}, and reads none. The visitor gets the partners that the member lists, or has filed in its first
+     * pages. Returns whether there are others.
+     */
+    boolean abandonAllOf(End member, long pages, Consumer<End> visitor) {
+        Partners partners = member.partners();
+        if (partners.held() == 0) {
+            return false;
+        }
+        List<Identifier> first = new ArrayList<>(partners.listed());
+        for (long page = 1; page <= Math.min(pages, partners.pages()); page++) {
+            first.addAll(new PartnerPage(member.key, member.age(), page).partnersIn(event.slice()));
+        }
+        event.work().addMembersMoved(first.size());
+        for (Identifier partner : first) {
+            if (!findNearby(partner)) {
+                nearby.pointAt(partner, event.home());
+            }
+            visitor.accept(nearby);
+        }
+        event.home().erasures().noteLeaver(member.identifier(), member.age());
+        event.profiles().willChange(member.draft());
+        member.profile().holds().set(member.member, Partners.NONE);
+        return first.size() < partners.held();
     }
 
     /** Reads the whole pair table for what earlier editions did not list, and what the present epoch has filed. */
@@ -85,7 +114,15 @@ final class HeldPairs {
         event.work().addRepeat();
         event.steps().repeat(partners.size(), i -> {
             event.work().addFullEvent();
-            if (findNearby(partners.get(i))) {
+            nearby.pointAt(partners.get(i), event.home());
+            Orphans.Orphan orphan = orphans.between(member, nearby);
+            if (orphan != null) {
+                // Else it is from before this member's return, and not among its own.
+                if (orphan.first() == null) {
+                    watcher.dropping(null, orphan.claim());
+                    orphans.drop(member, nearby, orphan);
+                }
+            } else if (findNearby(partners.get(i))) {
                 drop(member, nearby, watcher);
             } else {
                 dropElsewhere(member, elsewhere.load(partners.get(i)), watcher);
@@ -120,7 +157,7 @@ final class HeldPairs {
     private void drop(End member, End partner, Watcher watcher) {
         Claim claim = claims.of(member, partner);
         if (claim != null && claim.isHeld()) { // An epoch's copy of a page is from before its events.
-            watcher.dropping(partner, claim.mark());
+            watcher.dropping(partner, claim);
             claims.drop(member, partner, claim);
             partnerRate.recount(partner, 0);
         }

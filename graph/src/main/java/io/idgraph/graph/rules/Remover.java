@@ -9,6 +9,7 @@ import io.idgraph.graph.draft.Steps;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.draft.Workspace;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -25,6 +26,7 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
+import io.idgraph.graph.table.Fingerprint;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -91,8 +93,11 @@ final class Remover {
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
-    void detach() {
-        forgetPair(workspace.end(0), workspace.end(1), true);
+    /** One that names fingerprints is meant only for an orphan, which has gone by now. */
+    void detach(EventCursor event) {
+        if (!Fingerprint.isAt(event.array(), event.identifierOffset(0))) {
+            forgetPair(workspace.end(0), workspace.end(1), true);
+        }
         saveAll();
         steps.once(() -> outcomes.add(Status.APPLIED));
     }

@@ -15,7 +15,9 @@ import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RecentLinks;
+import io.idgraph.graph.table.Fingerprint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.IntStream;
 
 /**
  * Gives a link that has just been applied its {@link Stamp}s, and changes nothing. The log has its identifiers sorted, so
@@ -44,8 +46,12 @@ final class Stamper {
 
     /** {@code leftOut} has a bit for the place of each identifier that did not count. No weaker one stands in for it. */
     void stamp(EventCursor link, int leftOut) {
+        if (leftOut == Barring.all(link) && hasFingerprints(link)) {
+            return; // Only the gateway knows which was the strongest, and it can tell from the status that this is
+            // nobody.
+        }
         work.addFullEvent();
-        for (int rest = strongestOf(link); rest != 0; rest &= rest - 1) {
+        for (int rest = strongestOf(ranking, link); rest != 0; rest &= rest - 1) {
             int place = Integer.numberOfTrailingZeros(rest);
             if ((leftOut & 1 << place) != 0 || !stampIfOwn(link, place)) {
                 outcomes.addStampOfNobody(place);
@@ -53,7 +59,12 @@ final class Stamper {
         }
     }
 
-    private int strongestOf(EventCursor link) {
+    private static boolean hasFingerprints(EventCursor link) {
+        return IntStream.range(0, link.identifierCount())
+                .anyMatch(i -> Fingerprint.isAt(link.array(), link.identifierOffset(i)));
+    }
+
+    static int strongestOf(Ranking ranking, EventCursor link) {
         byte[] array = link.array();
         int best = 0;
         int equals = 1;

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param partedAt the position at which a part or a hold ended its link, or 0. The fourth edition did not keep it
  * @param markRise how far its mark has risen while it was held under the fifth edition
  * @param claimant whose place it keeps among the claimants of its ends, or {@link FirstClaim#NOBODY}
+ * @param heldAt the position at which it was held, if an erasure of one of its ends had left held pairs behind; else 0
  */
 public record Claim(
         @Nullable HoldReason reason,
@@ -39,7 +40,8 @@ public record Claim(
         long pageOfYounger,
         long partedAt,
         long markRise,
-        long claimant) {
+        long claimant,
+        long heldAt) {
     /** A block has cut it, and it has not linked since. */
     public static final int CUT = 16;
     /** It is stored as a {@link PairRecord}, so its ends have counted less of it. */
@@ -49,7 +51,7 @@ public record Claim(
     /** It has been held as blocked, and has not linked since. A pair that is {@link #CUT} need not have this too. */
     public static final int DEFERRED = 128;
 
-    /** Its claimant, if it has one, had its ends until it was held. From here on the flags are stored as the last number. */
+    /** Its claimant, if it has one, had its ends until it was held. From here on the flags are stored as a number. */
     public static final int KEPT = 256;
     /**
      * It was held or confirmed under the seventh edition, so it has taken its place in line, and no later day has confirmed it.
@@ -66,7 +68,7 @@ public record Claim(
 
     /** One that is linked, or has yet to be tried. */
     public static Claim of(long mark, int flags) {
-        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED, 0, 0, FirstClaim.NOBODY);
+        return new Claim(null, mark, flags, 0, 0, Partners.NOT_FILED, Partners.NOT_FILED, 0, 0, FirstClaim.NOBODY, 0);
     }
 
     /** The pair with this value in the pair table, or null if that is not a held pair's. */
@@ -83,8 +85,11 @@ public record Claim(
                     next(in),
                     next(in),
                     next(in),
-                    next(in));
-            return in.hasMore() ? claim.with(in.smallVarint() << Byte.SIZE, true) : claim;
+                    next(in),
+                    0);
+            return in.hasMore()
+                    ? claim.with(in.smallVarint() << Byte.SIZE, true).withHeldAt(next(in))
+                    : claim;
         }
         PairRecord former = isPastEntry(value) ? PairRecord.NEVER_SEEN : PairRecord.of(value);
         return former.isHeld() ? from(former, hasEmail) : null;
@@ -129,9 +134,9 @@ public record Claim(
                 .zigzag(mark)
                 .u8(flags & 0xFF);
         int end = out.size();
-        for (long number :
-                new long[] {block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, claimant, flags >> Byte.SIZE
-                }) {
+        for (long number : new long[] {
+            block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, claimant, flags >> Byte.SIZE, heldAt
+        }) {
             out.varint(number);
             end = number == 0 ? end : out.size();
         }
@@ -162,13 +167,24 @@ public record Claim(
                 pageOfYounger,
                 partedAt,
                 markRise,
-                claimant);
+                claimant,
+                heldAt);
     }
 
     public Claim heldAs(HoldReason newReason, long newBlock) {
         int newFlags = newReason == HoldReason.BLOCKED ? flags | DEFERRED : flags;
         return new Claim(
-                newReason, mark, newFlags, newBlock, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, claimant);
+                newReason,
+                mark,
+                newFlags,
+                newBlock,
+                cutAt,
+                pageOfOlder,
+                pageOfYounger,
+                partedAt,
+                markRise,
+                claimant,
+                heldAt);
     }
 
     public Claim cutBy(long position) {
@@ -182,7 +198,8 @@ public record Claim(
                 pageOfYounger,
                 partedAt,
                 markRise,
-                claimant);
+                claimant,
+                heldAt);
     }
 
     public Claim partedBy(long position) {
@@ -196,13 +213,15 @@ public record Claim(
                 pageOfYounger,
                 position,
                 markRise,
-                claimant);
+                claimant,
+                heldAt);
     }
 
     /** This cut pair as if it had come during its block, so that an unblock has it judged. */
     public Claim uncut() {
         int newFlags = (flags | DEFERRED) & ~(CUT | LinkFlags.PROVISIONAL);
-        return new Claim(reason, mark, newFlags, block, 0, pageOfOlder, pageOfYounger, cutAt, markRise, claimant);
+        return new Claim(
+                reason, mark, newFlags, block, 0, pageOfOlder, pageOfYounger, cutAt, markRise, claimant, heldAt);
     }
 
     /** For a held pair, the position that ended its link, or 0 if it has always been held. */
@@ -217,7 +236,17 @@ public record Claim(
 
     public Claim withMarkWhenHeld(long first) {
         return new Claim(
-                reason, mark, flags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, mark - first, claimant);
+                reason,
+                mark,
+                flags,
+                block,
+                cutAt,
+                pageOfOlder,
+                pageOfYounger,
+                partedAt,
+                mark - first,
+                claimant,
+                heldAt);
     }
 
     /** Before the sixth edition a held pair that came on two days counted as confirmed, with the flag that a sender gives. */
@@ -236,11 +265,17 @@ public record Claim(
     }
 
     public Claim claimedBy(long person) {
-        return new Claim(reason, mark, flags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, person);
+        return new Claim(
+                reason, mark, flags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, person, heldAt);
+    }
+
+    public Claim withHeldAt(long position) {
+        return new Claim(
+                reason, mark, flags, block, cutAt, pageOfOlder, pageOfYounger, partedAt, markRise, claimant, position);
     }
 
     public Claim filedIn(long ofOlder, long ofYounger) {
-        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger, partedAt, markRise, claimant);
+        return new Claim(reason, mark, flags, block, cutAt, ofOlder, ofYounger, partedAt, markRise, claimant, heldAt);
     }
 
     private EmailTrust trust() {
@@ -270,7 +305,8 @@ public record Claim(
                 Partners.NOT_FILED,
                 0,
                 0,
-                FirstClaim.NOBODY);
+                FirstClaim.NOBODY,
+                0);
     }
 
     private static long next(ByteReader in) {

@@ -2,6 +2,7 @@ package io.idgraph.graph.state;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Edition;
@@ -41,6 +42,7 @@ public final class Erasures {
     private long latest;
     private long lastMention;
     private long concealedThrough;
+    private long lastLeavingPairs;
     private @Nullable EventBatch begun;
 
     // Not stored: the changes after a position, which spare most walks the whole table.
@@ -83,7 +85,7 @@ public final class Erasures {
         concealedThrough = Math.clamp(position, concealedThrough, latest);
     }
 
-    /** The erasure that has lost some of its held pairs, and is not in the log yet. */
+    /** The erasure that has lost some of its held pairs, and is not in the log yet. Only before the seventh edition. */
     public @Nullable EventBatch begun() {
         return begun;
     }
@@ -91,6 +93,31 @@ public final class Erasures {
     /** Takes no position. Null says that it has come. */
     public void begin(@Nullable EventBatch erasure) {
         begun = erasure;
+    }
+
+    /** The position of the newest erasure that has left held pairs behind, or 0. */
+    public long lastLeavingPairs() {
+        return lastLeavingPairs;
+    }
+
+    /** A member that was erased ahead of its held pairs. They are filed under its age. */
+    public record Leaver(long erasedAt, long age) {}
+
+    public void noteLeaver(Identifier identifier, long age) {
+        Fingerprint fingerprint = Fingerprint.of(table.keys(), identifier);
+        lastLeavingPairs = counters.position;
+        List<Leaver> all = new ArrayList<>(leaversOf(identifier.packed(), 0));
+        all.add(new Leaver(lastLeavingPairs, age));
+        ByteWriter value = new ByteWriter()
+                .list(all, (one, out) -> out.varint(one.erasedAt).varint(one.age));
+        table.putPair(fingerprint.key(), nameOfLeavers(fingerprint), value.toBytes());
+    }
+
+    /** Those that the packed identifier here has been, oldest first. */
+    public List<Leaver> leaversOf(byte[] packed, int offset) {
+        ErasureTombstone floor = lastLeavingPairs == 0 ? null : floorOf(packed, offset);
+        byte[] stored = floor == null ? null : table.pair(floor.of().key(), nameOfLeavers(floor.of()));
+        return stored == null ? List.of() : new ByteReader(stored).list(in -> new Leaver(in.varint(), in.varint()));
     }
 
     public void noteMention() {
@@ -129,6 +156,12 @@ public final class Erasures {
     public boolean isErased(byte[] packed, int offset) {
         ErasureTombstone floor = floorOf(packed, offset);
         return floor != null && floor.state() != ErasureTombstone.State.RETURNED;
+    }
+
+    /** Whether the packed identifier here has a floor that includes this time. */
+    public boolean covers(byte[] packed, int offset, long ts) {
+        ErasureTombstone floor = ts > highestFloor ? null : floorOf(packed, offset);
+        return floor != null && floor.times().include(ts);
     }
 
     /** Whether the packed identifier here has a floor that covers this time and all earlier ones. */
@@ -279,19 +312,24 @@ public final class Erasures {
         });
     }
 
+    /** A bit for each identifier whose own floor includes the event's time. */
+    public int coveredOf(EventCursor event) {
+        int covered = 0;
+        for (int i = 0; event.ts() <= highestFloor && i < event.identifierCount(); i++) {
+            covered |= covers(event.array(), event.identifierOffset(i), event.ts()) ? 1 << i : 0;
+        }
+        return covered;
+    }
+
     /** A bit for each identifier of a link or release that a floor leaves out. A login or an email takes the others along. */
     int leftOutOf(EventCursor event) {
-        int leftOut = 0;
-        for (int i = 0; event.ts() <= highestFloor && i < event.identifierCount(); i++) {
-            int offset = event.identifierOffset(i);
-            ErasureTombstone floor = floorOf(event.array(), offset);
-            if (floor != null && floor.times().include(event.ts())) {
-                leftOut |= PackedIdentifier.countsAs(event.array(), offset).isPerson()
-                        ? (1 << event.identifierCount()) - 1
-                        : 1 << i;
-            }
+        int covered = coveredOf(event);
+        boolean isOfPerson = covered != 0 && event.is(Flags.OF_ERASED_PERSON);
+        for (int rest = covered; rest != 0 && !isOfPerson; rest &= rest - 1) {
+            int offset = event.identifierOffset(Integer.numberOfTrailingZeros(rest));
+            isOfPerson = PackedIdentifier.countsAs(event.array(), offset).isPerson();
         }
-        return leftOut;
+        return isOfPerson ? (1 << event.identifierCount()) - 1 : covered;
     }
 
     /** The same if all its identifiers are members. Only one that has returned can then have a floor. */
@@ -309,6 +347,9 @@ public final class Erasures {
         if (edition.isAtLeast(Edition.FIFTH)) {
             redeliveries.writeTo(out);
         }
+        if (edition.isAtLeast(Edition.SEVENTH)) {
+            out.varint(lastLeavingPairs);
+        }
     }
 
     void restore(ByteReader in, Edition edition) {
@@ -322,6 +363,7 @@ public final class Erasures {
         if (edition.isAtLeast(Edition.FIFTH)) {
             redeliveries.restore(in);
         }
+        lastLeavingPairs = edition.isAtLeast(Edition.SEVENTH) ? in.varint() : 0;
         recentAfter = counters.barsChangedAt;
     }
 
@@ -348,6 +390,10 @@ public final class Erasures {
         }
         table.deletePair(fingerprint.key(), nameOfIgnored(fingerprint));
         return IgnoredSpans.read(new ByteReader(stored));
+    }
+
+    private static byte[] nameOfLeavers(Fingerprint fingerprint) {
+        return Arrays.copyOf(nameOf(fingerprint), Long.BYTES + 3);
     }
 
     private static byte[] nameOfIgnored(Fingerprint fingerprint) {

@@ -162,8 +162,10 @@ public final class RecentLinks {
         openBlocks = Arrays.copyOf(openBlocks, lanes * BLOCK_BYTES);
     }
 
-    private long hashOf(EventCursor link) {
-        return keys.hash(link.array(), link.idOffset(), link.identifierOffset(link.identifierCount()));
+    public long hashOf(EventCursor link) {
+        return link.hasSentHash()
+                ? link.sentHash()
+                : keys.hash(link.array(), link.idOffset(), link.identifierOffset(link.identifierCount()));
     }
 
     private long withTime(long hash, EventCursor link) {

@@ -151,7 +151,7 @@ class HeapBudgetTest extends EpochFixture {
         var erasure = new Event(Op.ERASE, "erase" + now, now, List.of(LocalTenant.identifier(device(person))), flags);
         erase(List.of(erasure), logged, ErasurePlanner.HELD_PAIRS_MAX);
         requireWithinBudget();
-        for (var search = new ConcealSearch(1); !search.isDone(); ) {
+        for (var search = new ConcealSearch(spread.home.erasures()); !search.isDone(); ) {
             send(spread.read(reads -> search.nextStep(reads, spread.home.erasures()))
                     .events());
         }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A spread tenant expires and erases just as a whole one does. */
@@ -68,8 +69,8 @@ class RemovalEpochTest extends EpochFixture {
 
     /** Some erasures have more held pairs than their epoch takes. Those who come back repeat links from below their floors. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void tinyWorldsThatErase(boolean hasAliases) {
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void tinyWorldsThatErase(boolean hasAliases, boolean leavesHeldPairs) {
         aliasTypes = hasAliases ? List.of("crm") : List.of();
         Set<Op> logged = EnumSet.noneOf(Op.class);
         for (int seed = 0; seed < SEEDS; seed++) {
@@ -79,6 +80,7 @@ class RemovalEpochTest extends EpochFixture {
             List.of(home, spread.home).forEach(each -> each.giantLine().moveTo(giantLine));
             int identifiers = 6 + random.nextInt(seed % 2 == 0 ? 10 : 80);
             List<Event> sent = new ArrayList<>();
+            spread.leavesHeldPairs = leavesHeldPairs;
             for (int epoch = 0; epoch < 30; epoch++) {
                 submit(Stream.generate(() -> nextEvent(sent, identifiers))
                         .limit(1 + random.nextInt(40))
@@ -95,7 +97,7 @@ class RemovalEpochTest extends EpochFixture {
                         logged);
                 submit(List.of(new Event(
                         Op.UNSUPPRESS, "u" + epoch, 0, recentAsLink(sent).identifiers())));
-                for (var search = new ConcealSearch(1); epoch % 5 == 0 && !search.isDone(); ) {
+                for (var search = new ConcealSearch(spread.home.erasures()); epoch % 5 == 0 && !search.isDone(); ) {
                     List<Event> entries = spread.read(reads -> search.nextStep(reads, spread.home.erasures()))
                             .events();
                     entries.forEach(entry -> logged.add(entry.op()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupHasher;
@@ -46,6 +47,7 @@ final class SpreadTenant {
     Home home;
     Placement placement = Placement.single(1);
     int readSetBytesMax = EpochPlanner.READ_SET_BYTES_MAX;
+    boolean leavesHeldPairs;
     int settledRepeats;
     int repeatsUnsettled;
     int knownRepeats;
@@ -129,6 +131,11 @@ final class SpreadTenant {
             return List.of(erasures);
         }
         List<EventBatch> logged = new ArrayList<>();
+        if (erasures.count() == 1
+                && leavesHeldPairs
+                && !erasures.events().getFirst().is(Flags.LEAVES_HELD_PAIRS)) {
+            return erase(ErasurePlanner.leavingHeldPairs(erasures, 0), pairsMax);
+        }
         if (erasures.count() == 1) {
             logged.add(planner.wayOut());
             submit(logged);

@@ -187,7 +187,7 @@ class StampPropertiesTest {
         private void repair() {
             LocalTenant copy = whole.restoredCopy();
             copy.repair().forEach(this::apply);
-            var search = new ConcealSearch(whole.home.erasures().latest());
+            var search = new ConcealSearch(whole.home.erasures());
             while (!search.isDone()) {
                 whole.read(reads -> search.nextStep(reads, whole.home.erasures()))
                         .events()

@@ -56,6 +56,21 @@ class ErasureTest {
         assertThat(tenant.status(link(NOW + 1, "login:ada", "cookie:c"))).isEqualTo(Status.APPLIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {Flags.NONE, Flags.ONLY_NAMED})
+    void aBlockedLoginTakesItsAliasesAlong(int flags) {
+        tenant.home.changePolicy(PolicyChange.NONE.withAliasTypes(List.of("old")));
+        tenant.apply(link(NOW - 9, "login:ada", "old:cut"), link(NOW - 9, "login:bob", "old:his"));
+        tenant.apply(event(Op.BLOCK, "b", NOW - 8, "login:ada"));
+        tenant.apply(link(NOW - 7, "login:ada", "old:later", "old:his"), link(NOW - 7, "login:cy", "old:cut"));
+
+        tenant.apply(new Event(Op.ERASE, "e", NOW, List.of(identifier("login:ada")), flags));
+
+        assertThat(tenant.remainsOf(List.of("old:cut", "old:later"))).isEmpty();
+        assertThat(tenant.together("login:bob", "old:his")).isTrue();
+        assertThat(tenant.home.counts()).isEqualTo(new Counts(3, 2, 0));
+    }
+
     @Test
     void aHubThatWasErasedBeforeItsBlockReturnsWithoutSuspicion() {
         IntStream.range(0, 30).forEach(i -> tenant.apply(link(NOW - 100 + i, "login:u" + i, "cookie:kiosk")));

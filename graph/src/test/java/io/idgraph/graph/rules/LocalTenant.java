@@ -225,7 +225,7 @@ public final class LocalTenant {
 
     /** Does what a leader does after erasures. */
     public void conceal() {
-        for (var search = new ConcealSearch(home.erasures().latest()); !search.isDone(); ) {
+        for (var search = new ConcealSearch(home.erasures()); !search.isDone(); ) {
             EventBatch events = read(reads -> search.nextStep(reads, home.erasures()));
             if (events.count() > 0) {
                 events.check();

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,8 @@ final class EventIntake {
     /** The outcomes are null if every event was refused. */
     EventResults.Part saved(
             Call call, TenantEntry tenant, Submission sent, @Nullable Outcomes outcomes, String source, long now) {
-        Submission submission = outcomes == null ? sent : sent.after(outcomes);
+        Submission submission =
+                outcomes == null ? sent : sent.after(outcomes, IntUnaryOperator.identity(), !hasWriteKey(call));
         if (outcomes != null) {
             metrics.saved(outcomes);
         }

@@ -45,7 +45,7 @@ final class MultiTenantResults {
             }
         }
         Outcomes outcomes = joiner.build();
-        Submission submission = mixed.parsed().after(outcomes, event -> places[event]);
+        Submission submission = mixed.parsed().after(outcomes, event -> places[event], !EventIntake.hasWriteKey(call));
         Map<Integer, List<Remark>> byPart = new LinkedHashMap<>();
         for (Remark remark : submission.remarks()) {
             int part = mixed.partOfParsed().getInt(remark.index());

@@ -1,6 +1,7 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.server.intake.Remark;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,8 @@ final class RefusalNotes {
                         ""));
             }
             if (source.equals("segment") && ignored.size() < NOTES_PER_REQUEST) {
-                remark.ignored()
+                remark.ignored().stream()
+                        .filter(left -> left.flaw() != Flaw.ERASED) // The list would keep the value.
                         .forEach(left -> ignored.add(new Refusal(
                                 now,
                                 source,

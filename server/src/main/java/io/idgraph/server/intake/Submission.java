@@ -82,13 +82,13 @@ public record Submission(
         return new Submission(EventBatch.of(List.of()), eventCount, List.of(), List.of(), List.of(), List.of());
     }
 
-    /** Adds the remarks that the batch's outcomes call for. */
-    public Submission after(Outcomes outcomes) {
-        return after(outcomes, IntUnaryOperator.identity());
-    }
-
-    /** The same, given each of the batch's events' place among the outcomes, which is negative if it has none. */
-    public Submission after(Outcomes outcomes, IntUnaryOperator places) {
+    /**
+     * Adds the remarks that the batch's outcomes call for.
+     *
+     * @param places gives each of the batch's events' place among the outcomes, which is negative if it has none
+     * @param tellsOfErasures whether the sender may learn that a value is erased or suppressed
+     */
+    public Submission after(Outcomes outcomes, IntUnaryOperator places, boolean tellsOfErasures) {
         if (doubts.isEmpty() && !outcomes.hasLeftOut()) {
             return this;
         }
@@ -101,12 +101,13 @@ public record Submission(
             }
         }
         if (outcomes.hasLeftOut()) {
-            addExpired(outcomes, places, all);
+            addLeftOut(outcomes, places, tellsOfErasures, all);
         }
         return new Submission(batch, eventCount, List.copyOf(all.values()), List.of(), askers, decisions);
     }
 
-    private void addExpired(Outcomes outcomes, IntUnaryOperator places, SortedMap<Integer, Remark> all) {
+    private void addLeftOut(
+            Outcomes outcomes, IntUnaryOperator places, boolean tellsOfErasures, SortedMap<Integer, Remark> all) {
         EventCursor event = batch.cursor();
         for (int index = 0, inBatch = 0; index < eventCount; index++) {
             Remark earlier = all.get(index);
@@ -116,12 +117,17 @@ public record Submission(
             event.next();
             int place = places.applyAsInt(inBatch++);
             List<Identifier> leftOut = place < 0 ? List.of() : outcomes.leftOut(place);
-            if (!leftOut.isEmpty()) {
+            int erased = place < 0 || !tellsOfErasures ? 0 : outcomes.erasedPlaces(place);
+            if (!leftOut.isEmpty() || erased != 0) {
                 Remark remark = earlier != null
                         ? earlier
                         : new Remark(index, event.event().id(), null, List.of());
                 List<Remark.Ignored> ignored = new ArrayList<>(remark.ignored());
                 leftOut.forEach(identifier -> ignored.add(new Remark.Ignored(identifier.toString(), Flaw.EXPIRED)));
+                for (int rest = erased; rest != 0; rest &= rest - 1) {
+                    Identifier sent = event.identifier(Integer.numberOfTrailingZeros(rest));
+                    ignored.add(new Remark.Ignored(sent.toString(), Flaw.ERASED));
+                }
                 all.put(index, new Remark(index, remark.eventId(), remark.refusal(), ignored));
             }
         }

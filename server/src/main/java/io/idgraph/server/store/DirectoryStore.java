@@ -28,6 +28,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Objects as files that only the node's user can read, in a directory that all nodes have mounted. */
 record DirectoryStore(Path root) implements BlockingStore {
@@ -161,17 +162,37 @@ record DirectoryStore(Path root) implements BlockingStore {
         }
     }
 
-    /** A folder goes with its last object, as in a bucket. */
+    /** A folder goes with its last object, as in a bucket. It is synced, or a power loss could bring purged values back. */
     @Override
     public void delete(String name) throws StoreException {
         try {
-            for (Path file = Path.of(name); file != null; file = file.getParent()) {
-                Files.deleteIfExists(root.resolve(file));
+            Path left = Path.of(name);
+            while (left != null && deleteIfUnused(root.resolve(left))) {
+                left = left.getParent();
             }
-        } catch (DirectoryNotEmptyException _) {
-            // The folders from here up are in use.
+            syncNearest(left);
         } catch (IOException e) {
             throw explain(e);
+        }
+    }
+
+    private static boolean deleteIfUnused(Path file) throws IOException {
+        try {
+            Files.deleteIfExists(file);
+            return true;
+        } catch (DirectoryNotEmptyException _) {
+            return false;
+        }
+    }
+
+    /** Another deletion may just have taken the folder, and need not have synced that yet. Null is the top one. */
+    private void syncNearest(@Nullable Path folder) throws IOException {
+        try {
+            sync(folder == null ? root : root.resolve(folder));
+        } catch (NoSuchFileException _) {
+            if (folder != null) {
+                syncNearest(folder.getParent());
+            }
         }
     }
 

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,11 +21,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.metrics.CoreMetric;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.metrics.MetricCollection;
+import software.amazon.awssdk.metrics.MetricPublisher;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -52,8 +59,11 @@ final class S3Store implements BlockingStore {
 
     private static final String DRAFTS = "drafts/";
 
-    /** The ID of every draft where the service has no multipart uploads. It is published by a PUT, which nothing aborts. */
-    private static final String NO_UPLOAD = "";
+    /** Where the service has no multipart uploads, a draft's ID has its time. It is published by a PUT, which nothing aborts. */
+    private static final Pattern PLAIN_ID = Pattern.compile("put-(\\d{1,18})-[0-9a-f-]{36}");
+
+    /** A service refuses a request 15 minutes after it was signed. The rest is for slow uploads and wrong clocks. */
+    private static final Duration PLAIN_LIFE = Duration.ofHours(1);
 
     private final String bucket;
     private final String prefix;
@@ -70,12 +80,29 @@ final class S3Store implements BlockingStore {
 
     @Override
     public boolean create(String name, byte[] bytes, Runnable onProgress) throws StoreException {
+        return put(name, bytes, onProgress, new AtomicInteger());
+    }
+
+    private boolean put(String name, byte[] bytes, Runnable onProgress, AtomicInteger attempts) throws StoreException {
+        MetricPublisher counter = new MetricPublisher() {
+            @Override
+            public void publish(MetricCollection call) {
+                call.metricValues(CoreMetric.RETRY_COUNT).forEach(retries -> attempts.addAndGet(1 + retries));
+            }
+
+            @Override
+            public void close() {}
+        };
         try {
             upload(
                     bytes,
                     onProgress,
                     (client, body) -> client.putObject(
-                            put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"), body));
+                            put -> put.bucket(bucket)
+                                    .key(prefix + name)
+                                    .ifNoneMatch("*")
+                                    .overrideConfiguration(call -> call.addMetricPublisher(counter)),
+                            body));
             return true;
         } catch (SdkException | UncheckedIOException e) {
             if (hasStatus(e, PRECONDITION_FAILED)) {
@@ -140,23 +167,7 @@ final class S3Store implements BlockingStore {
 
     @Override
     public Draft open(String name) throws StoreException {
-        if (lacksMultipart) {
-            return new Draft(name, NO_UPLOAD);
-        }
-        Draft draft;
-        try {
-            draft = new Draft(
-                    name,
-                    client(USUAL)
-                            .createMultipartUpload(begin -> begin.bucket(bucket).key(prefix + name))
-                            .uploadId());
-        } catch (SdkException | UncheckedIOException e) {
-            noteIfUnsupported(e);
-            if (lacksMultipart) {
-                return new Draft(name, NO_UPLOAD);
-            }
-            throw explain(e);
-        }
+        Draft draft = new Draft(name, beginUpload(name));
         try {
             create(markerOf(draft), (name + " " + draft.id()).getBytes(StandardCharsets.UTF_8), () -> {});
             return draft;
@@ -171,14 +182,30 @@ final class S3Store implements BlockingStore {
         }
     }
 
+    private String beginUpload(String name) throws StoreException {
+        try {
+            if (!lacksMultipart) {
+                return client(USUAL)
+                        .createMultipartUpload(begin -> begin.bucket(bucket).key(prefix + name))
+                        .uploadId();
+            }
+        } catch (SdkException | UncheckedIOException e) {
+            noteIfUnsupported(e);
+            if (!lacksMultipart) {
+                throw explain(e);
+            }
+        }
+        return "put-" + Instant.now().toEpochMilli() + "-" + UUID.randomUUID();
+    }
+
     @Override
     public boolean publish(Draft draft, byte[] bytes, Runnable onProgress) throws StoreException {
-        if (draft.id().equals(NO_UPLOAD)) {
-            return create(draft.name(), bytes, onProgress);
-        }
-        boolean isNew = complete(draft, bytes, onProgress);
+        boolean isPlain = PLAIN_ID.matcher(draft.id()).matches();
+        // The SDK repeats a request that got no answer, and the first may still be on its way.
+        var attempts = new AtomicInteger();
+        boolean isNew = isPlain ? put(draft.name(), bytes, onProgress, attempts) : complete(draft, bytes, onProgress);
         try {
-            if (isNew) {
+            if (isPlain ? attempts.get() == 1 : isNew) {
                 delete(markerOf(draft));
             } else {
                 abort(draft);
@@ -213,9 +240,20 @@ final class S3Store implements BlockingStore {
 
     @Override
     public void abort(Draft draft) throws StoreException {
-        if (draft.id().equals(NO_UPLOAD)) {
-            return;
+        Matcher plain = PLAIN_ID.matcher(draft.id());
+        if (!plain.matches()) {
+            abortUpload(draft);
+        } else if (Instant.ofEpochMilli(Long.parseLong(plain.group(1)))
+                .plus(PLAIN_LIFE)
+                .isAfter(Instant.now())) {
+            throw new StoreException(
+                    Kind.UNREACHABLE,
+                    "the service has no multipart uploads, so its request must expire, which takes an hour");
         }
+        delete(markerOf(draft));
+    }
+
+    private void abortUpload(Draft draft) throws StoreException {
         try {
             client(USUAL)
                     .abortMultipartUpload(abort ->
@@ -225,7 +263,6 @@ final class S3Store implements BlockingStore {
                 throw explain(e);
             }
         }
-        delete(markerOf(draft));
     }
 
     private boolean complete(Draft draft, byte[] bytes, Runnable onProgress) throws StoreException {

@@ -86,6 +86,44 @@ class ErasureCallsTest {
         admin.get(tenant + "/subject?identifier=email:eve@example.com").fails(404, "unknown_identifier");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aResentLinkIsAnsweredAndShownAsItWasSent(int partitions) {
+        tenant = cluster.newTenant("{partitions:" + partitions + "}");
+        send(admin, ADA, ERASE + "}");
+        String resent = "{id:'x',ts:1700000000000,identifiers:['cookie:new','device:tablet','login:ada']}";
+
+        JsonNode result = admin.post(tenant + "/events?profiles=true", "[" + resent + "]")
+                .ok()
+                .at("/results/0");
+
+        assertThat(result.get("status").asText()).isEqualTo("erased");
+        assertThat(result.get("profile_id").isNull()).isTrue();
+        assertThat(result.get("profile_of").asText()).isEqualTo("login:ada");
+        JsonNode logged =
+                get("/log?after=" + (result.get("position").asLong() - 1)).at("/events/0");
+        assertThat(logged.get("identifiers").toString())
+                .contains("#erased:", "cookie:new")
+                .doesNotContain("tablet");
+        assertThat(logged.has("ignored_ts")).isFalse();
+    }
+
+    @Test
+    void onlyAnAdminIsToldWhichValueALinkLostToASuppression() {
+        String link = "{ts:1700000000000,identifiers:['login:bob','phone:+14155552671']}";
+        send(admin, "{op:'erase',id:'e',identifiers:['phone:+14155552671'],suppress:true}");
+
+        JsonNode result = send(admin, link).get(0);
+
+        assertThat(result.path("ignored"))
+                .as("%s", result)
+                .isEqualTo(json("[{identifier:'phone:+14155552671',reason:'erased'}]"));
+        assertThat(send(cluster.client(cluster.newKey(tenant, "write")), link)
+                        .get(0)
+                        .has("ignored"))
+                .isFalse();
+    }
+
     @Test
     void aWriteKeyNeitherErasesNorLearnsOfASuppression() {
         TestClient writer = cluster.client(cluster.newKey(tenant, "write"));

@@ -164,7 +164,33 @@ class S3StoreTest {
         assertThat(store.publish(store.open("object/1"), new byte[1], () -> {})).isTrue();
         assertThat(store.publish(store.open("object/2"), new byte[1], () -> {})).isTrue();
 
-        assertThat(methods).containsExactly("POST", "PUT", "PUT");
+        assertThat(methods).containsExactly("POST", "PUT", "PUT", "DELETE", "PUT", "PUT", "DELETE");
+    }
+
+    @Test
+    void aPlainUploadThatMayStillArriveStaysListedUntilItsRequestHasExpired() throws IOException {
+        List<String> calls = new CopyOnWriteArrayList<>();
+        serve(exchange -> {
+            String call =
+                    exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+            boolean isLost = call.equals("PUT /bucket/object/1") && !calls.contains(call);
+            calls.add(call);
+            if (call.startsWith("POST") || isLost) {
+                exchange.getRequestBody().readAllBytes();
+                answer(exchange, isLost ? 504 : 501, "<Error><Code>Refused</Code></Error>");
+            } else {
+                accept(exchange);
+            }
+        });
+        S3Store store = store(Map.of());
+        ObjectStore.Draft draft = store.open("object/1");
+
+        assertThat(store.publish(draft, new byte[1], () -> {})).isTrue();
+
+        assertThatThrownBy(() -> store.abort(draft)).hasMessageContaining("no multipart uploads");
+        assertThat(calls).noneMatch(call -> call.startsWith("DELETE"));
+        store.abort(new ObjectStore.Draft("object/1", draft.id().replaceFirst("\\d+", "1")));
+        assertThat(calls.getLast()).startsWith("DELETE /bucket/object/drafts/");
     }
 
     @Test
@@ -177,7 +203,7 @@ class S3StoreTest {
         calls.clear();
 
         assertThat(store.publish(store.open("object/2"), new byte[1], () -> {})).isTrue();
-        assertThat(calls).containsExactly("PUT");
+        assertThat(calls).containsExactly("PUT", "PUT", "DELETE");
     }
 
     @Test

@@ -272,12 +272,15 @@ public final class Model {
                 .filter(each -> admitted.contains(spellings.key(each)) && (isAnchored || !policy.isAlias(each)))
                 .toList();
         List<String> expired = event.identifiers().stream()
-                .filter(each -> horizons.cover(each, event.ts()))
+                .filter(each -> horizons.cover(each, event.ts()) && !isBelowFloor(each, event.ts()))
                 .toList();
         Set<String> ignored = expired.stream().filter(each -> !isErased(each)).collect(Collectors.toSet());
         if (counted.isEmpty()) {
             List<String> barred = event.identifiers().stream()
-                    .filter(each -> !policy.isAlias(each) || expired.contains(each) || isErased(each))
+                    .filter(each -> !policy.isAlias(each)
+                            || expired.contains(each)
+                            || isErased(each)
+                            || isBelowFloor(each, event.ts()))
                     .toList();
             Status status =
                     barred.isEmpty() ? Status.ALIASES_ALONE : expired.equals(barred) ? Status.EXPIRED : Status.ERASED;
@@ -388,6 +391,8 @@ public final class Model {
         var targets = new LinkedHashSet<Member>();
         stored(event).forEach(member -> targets.addAll(event.onlyNamed() ? List.of(member) : member.profile.all));
         targets.addAll(targets.stream().flatMap(Member::aliases).toList());
+        Set<Member> direct = Set.copyOf(targets);
+        targets.addAll(targets.stream().flatMap(this::heldAliasesOf).toList());
         var heldPartners = new HashSet<String>();
         var others = new HashSet<String>();
         keys.forEach(key -> floors.raise(key, event.ts()));
@@ -396,7 +401,9 @@ public final class Model {
             others.add(target.name);
             target.claims.forEach((partner, claim) -> {
                 floors.raise(target.key, claim.mark);
-                (claim.isHeld() ? heldPartners : others).add(partner.name);
+                if (direct.contains(target)) {
+                    (claim.isHeld() ? heldPartners : others).add(partner.name);
+                }
             });
         }
         if (event.suppress()) {
@@ -410,6 +417,19 @@ public final class Model {
         erased.addAll(keys);
         heldPartners.removeAll(others);
         return new Outcome(Status.APPLIED, Map.of(), false, Set.of(), targets.size(), heldPartners);
+    }
+
+    /** Those that only a block keeps from it. */
+    private Stream<Member> heldAliasesOf(Member anchor) {
+        return anchor.claims.values().stream()
+                .filter(claim -> claim.reason == HoldReason.BLOCKED)
+                .filter(claim -> claim.hasLinked
+                        || claim.otherThan(anchor).claims.values().stream().noneMatch(other -> other.kept))
+                .map(claim -> claim.otherThan(anchor))
+                .filter(alias -> alias.isAlias
+                        && policy.isAlias(alias.name)
+                        && alias.profile.all.size() == 1
+                        && !blocks.has(alias));
     }
 
     private void remove(Collection<Member> leaving) {
