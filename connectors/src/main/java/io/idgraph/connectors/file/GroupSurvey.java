@@ -44,6 +44,7 @@ final class GroupSurvey {
 
     private final CatchAllNames names = new CatchAllNames();
     private final Map<String, Long> byForm = new HashMap<>();
+    private final Map<Integer, Long> randomByLength = new HashMap<>();
     private final Long2LongAVLTreeMap bySize = new Long2LongAVLTreeMap();
 
     /** The largest first. */
@@ -74,7 +75,11 @@ final class GroupSurvey {
         identifiers += size;
         bySize.addTo(size, 1);
         if (byForm.size() < FORMS_MAX) {
-            byForm.merge(formOf(group.name), 1L, Long::sum);
+            String form = formOf(group.name);
+            byForm.merge(form, 1L, Long::sum);
+            if (form.equals(UNFORMED) && !group.name.contains("@")) {
+                randomByLength.merge(group.name.length(), 1L, Long::sum);
+            }
         }
         boolean hasExcess = group.excess() != null;
         boolean isCrowd = hasExcess
@@ -147,6 +152,10 @@ final class GroupSurvey {
     /** A rare form may be a second kind of ID, unless its group is large, or it lacks the number that all others have. */
     private boolean isOddlyNamed(OldProfile group) {
         if (oddlyNamed == 0 || FEW * oddlyNamed > groups) {
+            return false;
+        }
+        // Some of many random IDs look like words by chance.
+        if (randomByLength.getOrDefault(group.name.length(), 0L) > FEW) {
             return false;
         }
         boolean isSuspect = (group.size() >= LARGE_MIN && group.size() > usualSizeMax)

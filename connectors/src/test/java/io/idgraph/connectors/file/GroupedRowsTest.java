@@ -238,6 +238,23 @@ class GroupedRowsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"cus_, 14", "0035g00000, 8", "'', 10", "'', 20", "use_, 27"})
+    void soAreRandomLettersThatLookLikeAWord(String prefix, int length) throws IOException {
+        var random = new Random(1);
+        String alphabet = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+        List<String> rows = new ArrayList<>();
+        for (int i = 0; i < 2_000; i++) {
+            String name = random.ints(length, 0, alphabet.length())
+                    .mapToObj(at -> alphabet.substring(at, at + 1))
+                    .collect(Collectors.joining("", prefix, ""));
+            rows.add(name + ",login,u" + i);
+            random.longs(i % 12 == 0 ? 5 : 0).forEach(cookie -> rows.add(name + ",cookie,c" + cookie));
+        }
+
+        assertThat(read(rows)).noneMatch(row -> row.endsWith("several_people"));
+    }
+
+    @ParameterizedTest
     @CsvSource({"Germany France Spain Italy, cookie, 40", "276 250 724 380, cookie, 200", "DE FR, login, 200"})
     void aColumnWhoseGroupsAreCrowdsIsQuestioned(String names, String type, int visitors) throws IOException {
         String[] countries = names.split(" ", -1);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(SharedCluster.class)
 class MoveInTest {
@@ -140,6 +141,23 @@ class MoveInTest {
         importing(table, "-t", name, "--confirmed").succeeded();
 
         assertThat(membersOf(tenant, "email:a@x.org")).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "any time that passes the horizon passes the floor", withExceptions = AssertionError.class)
+    void anAliasThatWasErasedBeforeItsAnchorsHorizonStaysErased() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("old-erasure", Map.of("alias_types", List.of("legacy")));
+        long old = 1700000000000L;
+        long now = System.currentTimeMillis();
+        tenant.send(List.of(
+                Event.link(old, "cookie:c", "legacy:B1"),
+                Event.erase("1", "cookie:c").at(old + 1),
+                Event.link(now, "cookie:c")));
+        tenant.expireAfter("cookie", 30, false);
+
+        importing("profile_id,type,value,ts\nB1,cookie,c," + now + "\n", "-t", "old-erasure", "--alias=legacy");
+
+        assertThat(tenant.resolve("legacy:B1")).isEmpty();
     }
 
     @Test
