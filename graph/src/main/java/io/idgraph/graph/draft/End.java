@@ -13,6 +13,7 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Partners;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.state.Home;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,11 @@ public final class End implements Party {
     @Override
     public FirstClaim firstClaim() {
         return FirstClaim.on(profile());
+    }
+
+    @Override
+    public boolean isOfOwnType() {
+        return kind == Kind.OTHER && !isAlias() && Seniors.Role.of(array, offset) == Seniors.Role.OWN_TYPE;
     }
 
     public long age() {

@@ -37,6 +37,17 @@ public final class Anchors {
                 anchor = i;
             }
         }
-        return anchor < 0 || (leftOut & 1 << anchor) != 0 ? leftOut | aliases : leftOut;
+        return anchor < 0 || mayHaveLost(limits, event, anchor, leftOut & ~aliases) ? leftOut | aliases : leftOut;
+    }
+
+    /** Its first delivery may have come under a policy that ranked another identifier first. */
+    private static boolean mayHaveLost(Limits limits, EventCursor event, int anchor, int leftOut) {
+        for (int rest = limits.edition().isAtLeast(Edition.SEVENTH) ? leftOut : 0; rest != 0; rest &= rest - 1) {
+            int rival = event.identifierOffset(Integer.numberOfTrailingZeros(rest));
+            if (Ranking.dependsOnPolicy(event.array(), event.identifierOffset(anchor), event.array(), rival)) {
+                return true;
+            }
+        }
+        return (leftOut & 1 << anchor) != 0;
     }
 }

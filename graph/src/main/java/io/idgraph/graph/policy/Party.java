@@ -21,6 +21,9 @@ public interface Party {
         return member().is(History.ALIAS);
     }
 
+    /** Whether it is of a type such as a loyalty card, and no alias or vendor's name for a browser. */
+    boolean isOfOwnType();
+
     /** See {@link Member#personOf}. */
     Member person();
 

@@ -9,6 +9,7 @@ import io.idgraph.graph.policy.Strength;
 import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.profile.Tally;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -68,6 +69,11 @@ public record ProfileTally(
         @Override
         public FirstClaim firstClaim() {
             return profile.firstClaim;
+        }
+
+        @Override
+        public boolean isOfOwnType() {
+            return !isAlias() && Seniors.Role.of(shown.packed(), 0) == Seniors.Role.OWN_TYPE;
         }
     }
 

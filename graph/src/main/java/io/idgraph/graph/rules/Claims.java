@@ -210,7 +210,7 @@ final class Claims {
             stored = stored.withMarkWhenHeld(held.markWhenHeld());
         }
         if (home.edition().isAtLeast(Edition.SEVENTH)) {
-            boolean isRecent = held == null && (stored.is(LinkFlags.CONFIRMED) || Places.areLoginAndContact(a, b));
+            boolean isRecent = held == null && (stored.is(LinkFlags.CONFIRMED) || Places.mayClaim(a, b));
             stored = isRecent ? stored.with(Claim.RECENT, true) : stored;
             stored = Places.inLine(a, b, stored, home);
             stored = held == null && (wasLeaver(a) || wasLeaver(b)) ? stored.withHeldAt(home.position()) : stored;

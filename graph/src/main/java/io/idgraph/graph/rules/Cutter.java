@@ -100,7 +100,13 @@ final class Cutter {
 
     /** A revert holds a pair because it may never have been right. */
     private Claim parted(End a, End b, Claim held, RevertId id) {
-        return isSeventh() && !id.isOfRevert() ? Places.parted(a, b, held) : held.keptFor(FirstClaim.NOBODY);
+        if (!isSeventh() || id.isOfRevert()) {
+            return held.keptFor(FirstClaim.NOBODY);
+        }
+        // A pair that was cut already has its holder.
+        return held.is(Claim.KEPT) || !a.sharesProfileWith(b)
+                ? held
+                : Places.suspended(a, b, held, Places.holderOf(a), home.limits());
     }
 
     void unlink(EventCursor event) {
@@ -276,7 +282,9 @@ final class Cutter {
             int edge = neighbours.edge(blocked.member, i);
             Claim linked = Claim.of(edges.mark(edge), edges.flags(edge));
             Claim cut = linked.cutBy(home.position());
-            cut = isSeventh() ? Places.suspended(blocked, other, cut, holder, home.limits()) : cut;
+            cut = isSeventh()
+                    ? Places.suspended(blocked, other, cut, Places.holderOf(blocked, other, holder), home.limits())
+                    : cut;
             // The rules look at a profile's cuts, and must not see an alias's.
             claims.hold(blocked, other, linked, blocked.isAlias() || other.isAlias() ? cut.uncut() : cut);
             splitter.loosen(other);

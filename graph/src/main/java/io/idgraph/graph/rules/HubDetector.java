@@ -21,6 +21,7 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Counts each identifier's partners, and tells automatic repair of hubs and of contested introductions. */
 final class HubDetector {
@@ -229,29 +230,36 @@ final class HubDetector {
         if (crowd == Kind.LOGIN) {
             return !home.limits().isWeak(end.array, end.offset) && confirmedPartners(end, crowd) == Confirmed.ONLY_HERS;
         }
-        if (!isSeventh()) {
-            Confirmed ofCrowd = confirmedPartners(end, crowd);
-            boolean mayItselfBeHers = isFifth() && end.kind == crowd && ofCrowd == Confirmed.NONE;
-            return (mayItselfBeHers ? confirmedPartners(end, Kind.LOGIN) : ofCrowd) == Confirmed.ONLY_HERS;
-        }
         Confirmed ofCrowd = confirmedPartners(end, crowd);
-        if (ofCrowd == Confirmed.OTHERS || !end.kind.isPerson()) {
-            return ofCrowd != Confirmed.OTHERS && isAnInviters(end, crowd);
+        if (ofCrowd == Confirmed.NONE && isFifth() && end.kind == crowd) { // It may itself be hers.
+            return confirmedPartners(end, Kind.LOGIN) == Confirmed.ONLY_HERS;
         }
-        return ofCrowd == Confirmed.ONLY_HERS
-                || confirmedPartners(end, end.kind == Kind.LOGIN ? Kind.EMAIL : Kind.LOGIN) == Confirmed.ONLY_HERS;
+        if (!isSeventh()) {
+            return ofCrowd == Confirmed.ONLY_HERS;
+        }
+        boolean isHers =
+                ofCrowd == Confirmed.NONE ? crowd == Kind.PHONE && invitesByPhone(end) : ofCrowd == Confirmed.ONLY_HERS;
+        return isHers && (end.kind.isPerson() || isAnInviters(end, crowd));
     }
 
-    /** Her invitations name her login too. A kiosk's guests do not name the login of the customer who came first. */
-    private boolean isAnInviters(End end, Kind crowd) {
-        int member = end.profile().seniors().oldest(Seniors.Role.LOGIN);
-        if (member == IdentifierList.ABSENT) {
-            return false;
-        }
-        End login = new End();
-        login.pointAtMember(end.draft(), member, home.edition());
-        int others = History.everPaired(end.history(), crowd) - History.everPaired(login.history(), crowd);
-        return others < PEOPLE_PER_HUB / 2 && isSpared(login, crowd);
+    /** A till that takes its customers' phones takes their cards too. */
+    private boolean invitesByPhone(End end) {
+        Profile profile = end.profile();
+        int cards = profile.count(Kind.OTHER) - profile.countVendors(Kind.DEVICE) - profile.countVendors(Kind.COOKIE);
+        return cards <= CONTACTS_PER_PERSON_MAX
+                && confirmedPartners(end, end.kind == Kind.EMAIL ? Kind.LOGIN : Kind.EMAIL) == Confirmed.ONLY_HERS;
+    }
+
+    /** Her invitations also name her login, email or phone. A kiosk's guests name nothing of the customer who came first. */
+    private static boolean isAnInviters(End end, Kind crowd) {
+        Profile profile = end.profile();
+        int most = Stream.of(Seniors.Role.LOGIN, Seniors.Role.EMAIL, Seniors.Role.PHONE)
+                .mapToInt(profile.seniors()::oldest)
+                .filter(member -> member != IdentifierList.ABSENT && member != end.member)
+                .map(member -> History.everPaired(profile.history(member), crowd))
+                .max()
+                .orElse(0);
+        return profile.count(Kind.LOGIN) > 0 && History.everPaired(end.history(), crowd) - most < PEOPLE_PER_HUB / 2;
     }
 
     private Confirmed confirmedPartners(End end, Kind crowd) {

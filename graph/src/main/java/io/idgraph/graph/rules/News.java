@@ -55,7 +55,7 @@ final class News {
         }
         // The search is slow, and most links need none.
         for (int i = 0; i < link.identifierCount(); i++) {
-            if (home.horizons().of(link.array(), link.identifierOffset(i)) != Marks.NONE
+            if (home.recentLinks().mayHaveOneBefore(home.horizons().of(link.array(), link.identifierOffset(i)))
                     || home.erasures().floorOf(link.array(), link.identifierOffset(i)) != null) {
                 return home.recentLinks().isResent(link);
             }

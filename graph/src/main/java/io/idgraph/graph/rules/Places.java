@@ -5,11 +5,14 @@ import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Party;
 import io.idgraph.graph.policy.Strength;
+import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.History;
+import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Member;
 import io.idgraph.graph.profile.Partners;
+import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
@@ -17,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whose claim came first. Unconfirmed, an email or a phone goes only to the earliest claim that still stands, and an
- * alias always does. A claim is a held pair, so it ends with that pair and with nothing else. Whoever had the value until a
- * block or a hold comes first, and then the logins that named it as their first, in the order of the log.
+ * alias waits for its anchor. A claim is a held pair, so it ends with that pair and with nothing else. Whoever had the value until a
+ * block or a hold comes first, and then those who named it as their first, in the order of the log.
  *
  * <p>Editions before the seventh kept no places. A pair that they held came before all in line, and joins it when next tried.
  */
@@ -27,45 +30,49 @@ final class Places {
 
     /** Gives a pair that is being held its place at the end of the line, or leaves it the one that it has, or none. */
     static Claim inLine(End a, End b, Claim held, Home home) {
-        if (held.is(Claim.KEPT)) {
+        if (held.is(Claim.KEPT) || !mayClaim(a, b)) {
             return held;
         }
-        End login = a.kind == Kind.LOGIN ? a : b;
-        Kind contact = a.kind == Kind.LOGIN ? b.kind : a.kind;
-        if (!areLoginAndContact(a, b)) {
-            return held;
-        }
+        End claimant = claims(a, b) ? a : b;
+        Kind contact = claims(a, b) ? b.kind : a.kind;
         boolean isHers = held.is(LinkFlags.CONFIRMED)
-                || (!held.is(LinkFlags.DOUBTED) && login.profile().count(contact) == 0);
+                || (!held.is(LinkFlags.DOUBTED) && claimant.profile().count(contact) == 0);
+        // A card is no rival for an email, unless a login stands behind it.
+        boolean isRival = contact == Kind.PHONE || claimant.profile().count(Kind.LOGIN) > 0;
         // A blocked placeholder names every customer's email.
-        boolean isOneOfMany =
-                held.claimant() == FirstClaim.NOBODY && held.reason() == HoldReason.BLOCKED && login.isBlockedIn(home);
-        return held.claimedBy(isHers && !isOneOfMany ? FirstClaim.nameOf(login.age()) : FirstClaim.NOBODY);
+        boolean isOneOfMany = held.claimant() == FirstClaim.NOBODY
+                && held.reason() == HoldReason.BLOCKED
+                && claimant.isBlockedIn(home);
+        return held.claimedBy(
+                isHers && isRival && !isOneOfMany ? FirstClaim.nameOf(claimant.age()) : FirstClaim.NOBODY);
     }
 
-    /** Whose claims a block of this member suspends. It must be asked before any pair is cut. */
-    static long holderOf(End blocked) {
-        long earlier = blocked.firstClaim().holder();
+    /** Whose claims a block or a hold in this profile suspends. It must be asked before any pair is cut. */
+    static long holderOf(End member) {
+        long earlier = member.firstClaim().holder();
         return earlier > FirstClaim.NOBODY
                 ? earlier
-                : FirstClaim.nameOf(blocked.person().age());
+                : FirstClaim.nameOf(member.person().age());
     }
 
-    /** For a link that a block cuts. A browser says too little about whose its other end is. */
-    static Claim suspended(End a, End b, Claim cut, long holder, Limits limits) {
+    /** The same for one of a blocked member's links. A partner that its login has named stays, and answers for itself. */
+    static long holderOf(End blocked, End partner, long ofProfile) {
+        int login = blocked.profile().seniors().oldest(Seniors.Role.LOGIN);
+        boolean stays = login != IdentifierList.ABSENT
+                && login != blocked.member
+                && blocked.profile().edges().find(login, partner.member) != Edges.ABSENT;
+        return stays ? FirstClaim.nameOf(partner.age()) : ofProfile;
+    }
+
+    /** For a link that a block or an operator's hold ends. A browser says too little about whose its other end is. */
+    static Claim suspended(End a, End b, Claim held, long holder, Limits limits) {
         if (a.isAlias() || b.isAlias()) {
-            return cut.keptFor(FirstClaim.nameOf(a.isAlias() ? b.age() : a.age()));
+            return held.keptFor(FirstClaim.nameOf(a.isAlias() ? b.age() : a.age()));
         }
         boolean isOfBrowser = a.level(limits).orLower(b.level(limits)) == Strength.BROWSER;
         // An email or a phone counts even those, to tell them from the cuts of earlier editions.
-        return cut.claimedBy(isOfBrowser ? FirstClaim.NOBODY : holder)
+        return held.claimedBy(isOfBrowser ? FirstClaim.NOBODY : holder)
                 .with(Claim.KEPT, !isOfBrowser || a.kind.isContact() || b.kind.isContact());
-    }
-
-    /** For a linked or cut pair that an operator holds. */
-    static Claim parted(End a, End b, Claim held) {
-        End login = a.kind == Kind.LOGIN ? a : b;
-        return held.keptFor(areLoginAndContact(a, b) ? FirstClaim.nameOf(login.age()) : FirstClaim.NOBODY);
     }
 
     /** Tells one end what has become of a pair's place. Each claim is null unless the pair was, or is, held. */
@@ -85,11 +92,12 @@ final class Places {
      * @param isInOrder whether the caller tries the held pairs in the order in which they came
      */
     static boolean passesAClaim(Claim claim, Party a, Party b, boolean isInOrder) {
-        boolean skipsTheLine = isInOrder || (claim.isHeld() && !claim.is(Claim.RECENT) && areLoginAndContact(a, b));
+        boolean skipsTheLine =
+                isInOrder || (claim.isHeld() && mayClaim(a, b) && (claim.is(Claim.KEPT) || !claim.is(Claim.RECENT)));
         FirstClaim onA = a.firstClaim();
         FirstClaim onB = b.firstClaim();
-        return takes(a, onA, b, skipsTheLine ? onB.holder() : onB.best())
-                || takes(b, onB, a, skipsTheLine ? onA.holder() : onA.best());
+        return takes(claim, a, onA, b, skipsTheLine ? onB.holder() : onB.best())
+                || takes(claim, b, onB, a, skipsTheLine ? onA.holder() : onA.best());
     }
 
     /** Whether the alias, which is alone, waits for an anchor other than this one. */
@@ -99,11 +107,11 @@ final class Places {
                 && holder != FirstClaim.nameOf(anchor.member().age());
     }
 
-    private static boolean takes(Party taker, FirstClaim onTaker, Party claimed, long claimant) {
+    private static boolean takes(Claim claim, Party taker, FirstClaim onTaker, Party claimed, long claimant) {
         if (onTaker.awaitsAPhone() && claimed.profile().count(Kind.PHONE) > 0) {
             return true;
         }
-        if (claimant == FirstClaim.NOBODY || isOrHasMet(taker.person(), claimant)) {
+        if (claimant == FirstClaim.NOBODY || claimant == claim.claimant() || isOrHasMet(taker.person(), claimant)) {
             return false;
         }
         return taker.profile().count(Kind.LOGIN) > 0
@@ -128,8 +136,15 @@ final class Places {
         }
     }
 
-    static boolean areLoginAndContact(Party a, Party b) {
-        return (a.kind() == Kind.LOGIN && b.kind().isContact())
-                || (b.kind() == Kind.LOGIN && a.kind().isContact());
+    /** Whether a pair of these ends can have a place in line. */
+    static boolean mayClaim(Party a, Party b) {
+        return claims(a, b) || claims(b, a);
+    }
+
+    private static boolean claims(Party one, Party contact) {
+        return contact.kind().isContact()
+                && (one.kind() == Kind.LOGIN
+                        || (one.kind() == Kind.EMAIL && contact.kind() == Kind.PHONE)
+                        || one.isOfOwnType());
     }
 }

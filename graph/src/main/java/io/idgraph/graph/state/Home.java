@@ -480,7 +480,7 @@ public final class Home implements AutoCloseable {
         }
         if (edition.isAtLeast(Edition.FIFTH)) {
             eventTimes.writeTo(out.optional(erasures.begun(), EventBatch::writeTo));
-            recentLinks.writeTo(out);
+            recentLinks.writeTo(out, edition);
         }
         if (edition.isAtLeast(Edition.SIXTH)) {
             sweeps.writeTo(out);
@@ -512,7 +512,7 @@ public final class Home implements AutoCloseable {
         if (edition.isAtLeast(Edition.FIFTH)) {
             erasures.begin(in.optional(from -> EventBatch.of(from.blob())));
             eventTimes.restore(in);
-            recentLinks.restore(in);
+            recentLinks.restore(in, edition);
         }
         if (edition.isAtLeast(Edition.SIXTH)) {
             sweeps = SweepHistory.read(in);

@@ -44,6 +44,14 @@ public final class RecentLinks {
     /** For each lane, its next place in the ring. */
     private int[] places = {};
 
+    // From the seventh edition, bounds that spare most searches. A lap is enough links to overwrite all lanes, and they
+    // are kept for the present lap and the one before.
+    private int linksInLap;
+    private long earliest = Long.MIN_VALUE;
+    private long earliestBefore = Long.MIN_VALUE;
+    private int fewestLanes = LANES_MIN;
+    private int fewestLanesBefore = LANES_MIN;
+
     // Never stored: how often the last link is here, and how often as confirmed. 0 until somebody asks.
     private int copies;
     private int confirmedCopies;
@@ -72,6 +80,9 @@ public final class RecentLinks {
         int place = places[lane];
         boolean isSeventh = edition.isAtLeast(Edition.SEVENTH);
         timeBits = isSeventh ? TIME : 0;
+        if (isSeventh) {
+            noteInLap(event.ts());
+        }
         long entry = withTime(hash, event) ^ (isSeventh && event.is(Flags.CONFIRMED) ? CONFIRMED : 0);
         LittleEndian.putLong(openBlocks, lane * BLOCK_BYTES + openBytes(lane), entry);
         places[lane] = (place + 1) & (PER_LANE - 1);
@@ -93,7 +104,7 @@ public final class RecentLinks {
             int lane = (int) hash & (places.length - 1);
             countIn(lane, entry);
             // It stays in the lane that it had before the tenant grew.
-            while (lane >= LANES_MIN) {
+            while (lane >= fewestLanesBefore) {
                 lane -= Integer.highestOneBit(lane);
                 countIn(lane, entry);
             }
@@ -101,7 +112,12 @@ public final class RecentLinks {
         return copies > 1;
     }
 
-    /** The same for a confirmed link: whether it had come as confirmed before. */
+    /** False if no link that it has is older than this. */
+    public boolean mayHaveOneBefore(long ts) {
+        return Math.min(earliest, earliestBefore) < ts;
+    }
+
+    /** As {@link #isResent}, for a confirmed link: whether it had come as confirmed before. */
     public boolean isResentConfirmation(EventCursor event) {
         return isResent(event) && confirmedCopies > 1;
     }
@@ -120,14 +136,28 @@ public final class RecentLinks {
         return places.length + openBlocks.length;
     }
 
-    void writeTo(ByteWriter out) {
+    void writeTo(ByteWriter out, Edition edition) {
+        if (edition.isAtLeast(Edition.SEVENTH)) {
+            out.varint(linksInLap)
+                    .zigzag(earliest)
+                    .zigzag(earliestBefore)
+                    .varint(fewestLanes)
+                    .varint(fewestLanesBefore);
+        }
         out.varint(places.length);
         for (int lane = 0; lane < places.length; lane++) {
             out.varint(places[lane]).raw(openBlocks, lane * BLOCK_BYTES, openBytes(lane));
         }
     }
 
-    void restore(ByteReader in) {
+    void restore(ByteReader in, Edition edition) {
+        if (edition.isAtLeast(Edition.SEVENTH)) {
+            linksInLap = in.smallVarint();
+            earliest = in.zigzag();
+            earliestBefore = in.zigzag();
+            fewestLanes = in.smallVarint();
+            fewestLanesBefore = in.smallVarint();
+        }
         resize(in.count());
         for (int lane = 0; lane < places.length; lane++) {
             places[lane] = in.smallVarint();
@@ -135,10 +165,24 @@ public final class RecentLinks {
         }
     }
 
+    private void noteInLap(long ts) {
+        if (++linksInLap > places.length * (PER_LANE + PER_LANE / 4)) {
+            linksInLap = 1;
+            earliestBefore = earliest;
+            earliest = Long.MAX_VALUE;
+            fewestLanesBefore = fewestLanes;
+            fewestLanes = places.length;
+        }
+        earliest = Math.min(earliest, ts);
+    }
+
     private void countIn(int lane, long hash) {
         countIn(new ByteReader(openBlocks, lane * BLOCK_BYTES, openBytes(lane)), hash);
-        for (int block = 0; block < BLOCKS_PER_LANE; block++) {
-            countIn(kept.record(BLOCKS, keyOf(lane, block)), hash);
+        long[] blocks = new long[BLOCKS_PER_LANE];
+        Arrays.setAll(blocks, block -> keyOf(lane, block));
+        kept.touch(BLOCKS, blocks, blocks.length);
+        for (long block : blocks) {
+            countIn(kept.record(BLOCKS, block), hash);
         }
     }
 

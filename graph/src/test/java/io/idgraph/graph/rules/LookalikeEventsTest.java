@@ -86,6 +86,22 @@ class LookalikeEventsTest {
         assertThat(pairs).allMatch(pair -> tenant.status(event(Op.LINK, "l", NOW + 2, pair)) == Status.STALE);
     }
 
+    /** The search is skipped while no remembered link is older than the horizon, which is judged by laps. */
+    @Test
+    void norDoesOneBringAnExpiredCookieBackWhereverInALapItCame() {
+        for (int round = 0; round < 12; round++) {
+            String cookie = "cookie:old" + round;
+            tenant.apply(event(Op.LINK, "old", NOW, cookie), event(Op.EXPIRE, "cookie", NOW + 9, cookie));
+            String other = "other-" + round + "-";
+            IntStream.range(0, 4_000).forEach(i -> tenant.apply(event(Op.LINK, other + i, NOW + 10, PAIR)));
+
+            tenant = tenant.restoredCopy();
+            tenant.apply(event(Op.LINK, "old", NOW + 10, cookie));
+
+            assertThat(tenant.resolve(cookie)).isNull();
+        }
+    }
+
     private void checkResendAfter(int others) {
         tenant.apply(event(Op.LINK, "first", NOW - 1, PAIR), event(Op.LINK, "repeat", NOW, PAIR));
         IntStream.range(0, others).forEach(i -> tenant.apply(event(Op.LINK, "other-" + i, NOW, PAIR)));

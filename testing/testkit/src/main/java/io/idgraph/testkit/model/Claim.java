@@ -31,11 +31,11 @@ final class Claim {
     /** It rests on an introduction. */
     boolean provisional;
 
-    /** The login or guest for whom it claims its ends while it is held, or the anchor of its alias. */
+    /** For whom it claims its ends while it is held, or the anchor of its alias. */
     @Nullable
     Member claimant;
 
-    /** Its claimant had its ends until a block or a hold. */
+    /** Its claimant, if it has one, had its ends until a block or a hold. */
     boolean kept;
 
     /** Of two claims that are not kept, the lower came first. */
@@ -91,8 +91,14 @@ final class Claim {
                 && second.is("email");
     }
 
-    boolean isOfLoginAndContact() {
-        return first.is("login") && second.isEmailOrPhone();
+    /** The end that may stand in line for the other: a login or a card for an email or a phone, or an email for a phone. */
+    @Nullable
+    Member claimingEnd() {
+        if (second.isEmailOrPhone()) {
+            return first.is("login") || (first.is("email") && second.is("phone")) ? first : null;
+        }
+        boolean isCard = !second.isBrowser() && Identifiers.rank(second.key) == Identifiers.OWN_TYPES;
+        return first.isEmailOrPhone() && isCard ? second : null;
     }
 
     void keepFor(@Nullable Member person) {

@@ -1,6 +1,5 @@
 package io.idgraph.testkit.model;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -152,7 +151,9 @@ final class Claims {
                 putInLine(claim);
             }
         } else if (claim != null && claim.isHeld() && retry.saysItWas("freed")) {
-            boolean isHers = claim.isOfLoginAndContact() && retry.identifiers().size() == 2;
+            boolean isHers = claim.first.is("login")
+                    && claim.second.isEmailOrPhone()
+                    && retry.identifiers().size() == 2;
             claim.doubted &= !isHers || holds.isDoubtful(claim, claim.first);
             attempt(claim, isHers ? Try.FREED : Try.PLAIN);
         } else if (claim != null && claim.isHeld()) {
@@ -268,17 +269,27 @@ final class Claims {
         held.remove(claim);
     }
 
-    /** The caller disconnects them. */
-    void cut(Collection<Claim> links, @Nullable Member holder) {
-        for (Claim link : links) {
+    /** Cuts the blocked member's links that are not held already. The caller disconnects them. */
+    void cut(Member blocked) {
+        Member holder = Rivals.holderOf(blocked.profile);
+        Member login = blocked.profile.oldestLogin;
+        for (Claim link :
+                blocked.links().stream().filter(each -> !each.isHeld()).toList()) {
+            Member partner = link.otherThan(blocked);
+            Claim named = login == null || login.equals(blocked) ? null : login.claims.get(partner);
             link.cut = !link.hasAlias();
             link.intact = link.cut;
-            if (link.hasAlias()) {
-                link.keepFor(link.first.isAlias ? link.second : link.first);
-            } else if (link.level(holds.policy()) != Strength.BROWSER) {
-                link.keepFor(holder);
-            }
+            suspend(link, named != null && !named.isHeld() ? partner : holder);
             hold(link, HoldReason.BLOCKED);
+        }
+    }
+
+    void suspend(Claim link, @Nullable Member holder) {
+        if (link.hasAlias()) {
+            link.keepFor(link.first.isAlias ? link.second : link.first);
+        } else {
+            link.keepFor(link.level(holds.policy()) == Strength.BROWSER ? null : holder);
+            link.kept = true;
         }
     }
 
@@ -293,17 +304,18 @@ final class Claims {
         putInLine(claim);
     }
 
-    /** A login's held pair with what may be her first email or phone keeps its turn. A blocked one gets none. */
+    /** A held pair with what may be somebody's first email or phone keeps its turn. A blocked end gets none. */
     void putInLine(Claim claim) {
-        if (claim.kept || !claim.isOfLoginAndContact()) {
+        Member end = claim.claimingEnd();
+        if (claim.kept || end == null) {
             return;
         }
-        String kind = claim.second.kind;
-        if (!claim.confirmed && (claim.doubted || claim.first.profile.count(kind) > 0)) {
+        String kind = claim.otherThan(end).kind;
+        if ((!claim.confirmed && (claim.doubted || end.profile.count(kind) > 0))
+                || (kind.equals("email") && end.profile.oldestLogin == null)) {
             claim.claimant = null;
-        } else if (claim.claimant == null
-                && (claim.linked || claim.reason != HoldReason.BLOCKED || !blocks.has(claim.first))) {
-            claim.claimant = claim.first;
+        } else if (claim.claimant == null && (claim.linked || claim.reason != HoldReason.BLOCKED || !blocks.has(end))) {
+            claim.claimant = end;
             claim.turn = turns++;
         }
     }

@@ -97,10 +97,12 @@ public final class Model {
         return member == null ? 0 : member.claims.size() + member.retracted;
     }
 
-    /** Whether it is an email or in a login's profile, so that it may have gathered its partners over years. */
+    /** Whether its partners may be a person's of many years, or aliases, so that their number need not get it blocked. */
     public boolean isPersonal(String identifier) {
         Member member = find(identifier);
-        return member != null && (member.is("email") || member.profile.oldestLogin != null);
+        return member != null
+                && (!member.profile.owner.isBrowser()
+                        || member.claims.keySet().stream().anyMatch(partner -> partner.isAlias));
     }
 
     /** The net effect of the entry applied last. */
@@ -267,6 +269,9 @@ public final class Model {
         boolean isAnchored = anchorAmong(event.identifiers().stream().filter(each -> !policy.isAlias(each)))
                 .map(spellings::key)
                 .filter(admitted::contains)
+                .filter(best -> event.identifiers().stream()
+                        .filter(each -> !policy.isAlias(each) && Identifiers.areRankedByPolicy(best, each))
+                        .allMatch(rival -> admitted.contains(spellings.key(rival))))
                 .isPresent();
         List<String> counted = event.identifiers().stream()
                 .filter(each -> admitted.contains(spellings.key(each)) && (isAnchored || !policy.isAlias(each)))
@@ -483,7 +488,11 @@ public final class Model {
                 .filter(claim -> claim != null && (claim.cut || claim.linked))
                 .toList();
         for (Claim claim : parted) {
-            claim.keepFor(claim.isOfLoginAndContact() && !event.isOfRevert() ? claim.first : null);
+            if (event.isOfRevert()) {
+                claim.keepFor(null);
+            } else if (claim.linked) {
+                claims.suspend(claim, Rivals.holderOf(claim.first.profile));
+            }
             if (claim.cut) {
                 claim.uncut();
                 claims.putInLine(claim);
@@ -536,10 +545,7 @@ public final class Model {
                 linksOf(event).filter(link -> !provisional.contains(link)).toList();
         provisional.forEach(
                 link -> claims.hold(link, blocks.hasAnEndOf(link) ? HoldReason.BLOCKED : HoldReason.SHARED));
-        stored(event)
-                .forEach(member -> claims.cut(
-                        member.links().stream().filter(link -> !link.isHeld()).toList(),
-                        Rivals.holderOf(member.profile)));
+        stored(event).forEach(claims::cut);
         List<Claim> links = Stream.concat(provisional.stream(), cut.stream()).toList();
         repair.noteSplit(profiles.disconnect(links), position);
         return Outcome.of(Status.APPLIED);

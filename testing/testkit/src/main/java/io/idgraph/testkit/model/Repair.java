@@ -115,15 +115,30 @@ final class Repair {
         if (crowd.equals("login")) {
             return member.level(policy) == Strength.STRONG && hasConfirmedHerOwn(member, crowd);
         }
+        Profile profile = member.profile;
         boolean hasConfirmedAny = !confirmedWith(member, crowd).isEmpty();
-        if (member.isLoginOrEmail()) {
-            return hasConfirmedHerOwn(member, hasConfirmedAny ? crowd : member.is("login") ? "email" : "login");
+        if (!hasConfirmedAny && member.is(crowd)) { // It may itself be her own.
+            return hasConfirmedHerOwn(member, "login");
         }
-        Member login = member.profile.oldestLogin;
-        return (!hasConfirmedAny || hasConfirmedHerOwn(member, crowd))
-                && login != null
-                && member.countedPartners(crowd) - login.countedPartners(crowd) < HUB_PARTNERS / 2
-                && isSpared(login, crowd, policy);
+        long cards = profile.all.stream()
+                .filter(each -> !each.isBrowser() && Identifiers.rank(each.key) == Identifiers.OWN_TYPES)
+                .count();
+        boolean isHers = hasConfirmedAny
+                ? hasConfirmedHerOwn(member, crowd)
+                : crowd.equals("phone")
+                        && cards <= OWN_CONTACTS_MAX
+                        && hasConfirmedHerOwn(member, member.is("email") ? "login" : "email");
+        int invited = Stream.of(
+                        profile.oldestLogin,
+                        profile.oldestEmail,
+                        profile.oldestPhone().orElse(null))
+                .filter(each -> each != null && !each.equals(member))
+                .mapToInt(each -> each.countedPartners(crowd))
+                .max()
+                .orElse(0);
+        return isHers
+                && (member.isLoginOrEmail()
+                        || (profile.oldestLogin != null && member.countedPartners(crowd) - invited < HUB_PARTNERS / 2));
     }
 
     private static boolean hasConfirmedHerOwn(Member member, String kind) {

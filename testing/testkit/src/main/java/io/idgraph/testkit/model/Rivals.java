@@ -13,7 +13,9 @@ final class Rivals {
 
     /** @param inOrder whether a revert asks, which needs no help with the order of claims that were always held */
     static boolean comeFirst(Claim claim, boolean inOrder) {
-        return claim.ends().stream().anyMatch(end -> takes(end.profile, claim.otherThan(end).profile, inOrder));
+        boolean skipsTheLine = inOrder || (claim.kept && claim.claimingEnd() != null);
+        return claim.ends().stream()
+                .anyMatch(end -> takes(claim, end.profile, claim.otherThan(end).profile, skipsTheLine));
     }
 
     static boolean keepTheAliasOf(Claim claim) {
@@ -27,7 +29,7 @@ final class Rivals {
         return earlier.size() == 1 ? earlier.iterator().next() : profile.person();
     }
 
-    private static boolean takes(Profile taker, Profile claimed, boolean inOrder) {
+    private static boolean takes(Claim claim, Profile taker, Profile claimed, boolean inOrder) {
         if (claimed.count("phone") > 0
                 && taker.count("phone") == 0
                 && taker.oldestEmail != null
@@ -38,7 +40,9 @@ final class Rivals {
         Set<Member> first = inOrder ? holders(claimed) : best(claimed);
         Member only = first.size() == 1 ? first.iterator().next() : null;
         Member person = taker.person();
-        if (first.isEmpty() || (only != null && person != null && (only.equals(person) || only.equals(person.match)))) {
+        if (first.isEmpty()
+                || (only != null && only.equals(claim.claimant))
+                || (only != null && person != null && (only.equals(person) || only.equals(person.match)))) {
             return false;
         }
         return taker.oldestLogin != null
