@@ -8,6 +8,6 @@
   against the room for a block from their admission.
 - **Cost.** Such a tenant's large batches are refused a little earlier.
 - **Tests.** `OverdueRepairTest.alsoWhileANodeIsOverItsMemory`, and `RoomForBlocksTest.soCanOneThatItGrewInLargeBatches` and the next. That one
-  took over the neighbour's write from a test which demanded the 429.
+  replaces a test which demanded the 429. `andInATenantThatHasSpreadSince` now shows that a refused block leaves a neighbour room.
 - **Still open.** Neighbours or spreading can use up the room for a large hub's block, and only one block has room kept. The cure is to
   store a cut pair by its members' numbers, so that a block adds next to nothing. That changes the format and the rules, and was not tried.

@@ -119,6 +119,33 @@ class HeapShareTest {
         assertThat(cluster.node("n0").graphBudgetTaken()).isLessThan(MEMORY_BYTES / 2);
     }
 
+    /** Each request is small, and its epoch carries a quarter of the heap. */
+    @Test
+    void spreadTenantsThatAllChangeLargeProfilesTakeTurns() {
+        int people = 60;
+        List<TenantEntry> tenants =
+                IntStream.range(0, 12).mapToObj(i -> cluster.put("shop" + i, 2)).toList();
+        cluster.world.runFor(5_000);
+        for (TenantEntry tenant : tenants) {
+            cluster.write("n0", tenant, events(people * 70, i -> link(1, "login:" + i / 70, cookie(i))));
+            cluster.world.runFor(3_000);
+        }
+        long atRest = graphBytes(cluster);
+        var links = EventBatch.of(List.of(events(people, i -> link(2, "login:" + i, "cookie:" + i))));
+
+        var saved = tenants.stream()
+                .map(tenant -> cluster.service("n0").write(tenant, "", links))
+                .toList();
+        long most = 0;
+        for (int millis = 0; millis < 3_000; millis++) {
+            cluster.world.runFor(1);
+            most = Math.max(most, graphBytes(cluster));
+        }
+
+        assertThat(saved).allSatisfy(write -> assertThat(write).isCompleted());
+        assertThat(most - atRest).isLessThan(2 * HEAP_BYTES);
+    }
+
     private long mostOnHeapWhile(TenantEntry tenant, List<Event> events) {
         var saved = cluster.service("n0").write(tenant, "", EventBatch.of(events));
         long most = 0;

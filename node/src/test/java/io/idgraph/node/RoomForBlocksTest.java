@@ -104,9 +104,15 @@ class RoomForBlocksTest {
     @Test
     void andInATenantThatHasSpreadSince() {
         var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+        TenantEntry neighbour = cluster.put("neighbour", 1);
         TenantEntry greedy = withStarAndThenSpread(cluster);
 
         assertOnlyTheHubsBlockIsRefused(cluster, greedy);
+
+        cluster.world.runFor(1_000);
+        assertThat(cluster.write("n0", neighbour, link(1, "cookie:a", "cookie:b"))
+                        .status(0))
+                .isEqualTo(Status.APPLIED);
     }
 
     @Test

@@ -52,6 +52,8 @@ public final class Capacity {
     /** So that a lower limit for live profiles stops the loop for no more than some milliseconds. */
     private static final long PACKED_PER_CHECK_BYTES = 8 << 20;
 
+    private static final int FOR_EPOCHS_ONE_IN = 4;
+
     private static final int DISKS_TO_STOP = 2;
     private static final Problem MEMORY_FULL = new Problem(
             "memory_full",
@@ -73,6 +75,7 @@ public final class Capacity {
 
     private final PeerRooms peers;
     private final BlockHolds holds;
+    private final EpochCredit epochCredit;
 
     private final UnweighedLinks unweighed = new UnweighedLinks();
     private final Int2LongMap ceilings = new Int2LongOpenHashMap();
@@ -107,6 +110,10 @@ public final class Capacity {
                 MemorySurvey.largeAbove(tableBytesMax, context.settings().heapBytesMax()));
         peers = new PeerRooms(loop, shards, calls, directory, siblings, lowBytes);
         holds = new BlockHolds(loop, calls, siblings, () -> survey.ofSmall().forBlocks() - grownSinceSurvey());
+        epochCredit = new EpochCredit(
+                loop,
+                () -> context.settings().heapBytesMax() / FOR_EPOCHS_ONE_IN / siblings.loops(),
+                shards::epochBytes);
         calls.serve(Method.ASK_ROOM, (_, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();
@@ -163,6 +170,10 @@ public final class Capacity {
     /** A tenant's {@link Headroom#forBlocks}. */
     public long roomForBlocks(int shard, int tenant) {
         return Math.min(room(shard, tenant, List.of()).forBlocks(), peers.leastForBlocks(membersOf(shard)));
+    }
+
+    public EpochCredit epochCredit() {
+        return epochCredit;
     }
 
     BlockHolds holds() {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ public final class WriteQueue {
 
     public boolean isEmpty() {
         return retractions.head() == null && links.head() == null;
+    }
+
+    /** It must not be empty. */
+    public long nextArrivedAt() {
+        return Objects.requireNonNull(next()).arrivedAt();
     }
 
     public long bytes() {

@@ -22,6 +22,11 @@ import java.util.stream.Stream;
 public record Drafting(LeaderContext context) {
     private static final int HELPERS_MAX = 6;
 
+    /** A node has several copies of each epoch, from each leader. A heap of 1 GiB allows about the largest read set. */
+    private static final int READ_SET_ONE_IN = 32;
+
+    private static final int READ_SET_BYTES_MIN = 1 << 20;
+
     public void serve(Calls calls) {
         calls.serve(Method.DRAFT_EPOCH, (_, in) -> {
             var tenant = TenantRef.read(in);
@@ -78,6 +83,13 @@ public record Drafting(LeaderContext context) {
                         .ask(shard, question)));
     }
 
+    private int readSetBytesMax() {
+        return Math.clamp(
+                context.settings().heapBytesMax() / READ_SET_ONE_IN,
+                READ_SET_BYTES_MIN,
+                EpochPlanner.READ_SET_BYTES_MAX);
+    }
+
     private static Optional<EpochDraft> readDraft(ByteReader reply, List<EventBatch> batches) {
         return Optional.ofNullable(reply.optional(in -> EpochDraft.readFindings(in, batches)));
     }
@@ -85,7 +97,7 @@ public record Drafting(LeaderContext context) {
     private CompletableFuture<Optional<EpochDraft>> draftHere(
             TenantRef tenant, View view, List<EventBatch> batches, boolean hasTime) {
         return InquiryRunner.run(
-                new EpochPlanner(new Keys(tenant.seed()), view.placement(), batches),
+                new EpochPlanner(new Keys(tenant.seed()), view.placement(), batches, readSetBytesMax()),
                 hasTime
                         ? context.questions().forPlannerWithTime(tenant.id(), view, context.deadline(), context.loop())
                         : context.questions().forPlanner(tenant.id(), view, context.deadline()));

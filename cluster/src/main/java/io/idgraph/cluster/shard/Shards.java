@@ -194,6 +194,13 @@ public final class Shards {
                 .sum();
     }
 
+    /** The part of {@link #heapBytes} that is the write sets of recent epochs. */
+    public long epochBytes() {
+        return running.values().stream()
+                .mapToLong(shard -> shard.tally().epochBytes)
+                .sum();
+    }
+
     /** Must be called before the first shard is made. */
     public void setLargeAbove(long bytes) {
         sizes.setLargeAbove(bytes);

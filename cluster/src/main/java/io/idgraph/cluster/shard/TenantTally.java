@@ -10,6 +10,9 @@ public final class TenantTally {
     long bytes;
     long heapBytes;
 
+    /** Of the write sets that homes keep. */
+    long epochBytes;
+
     /** Of the commands that wait to run. */
     long backlogBytes;
 

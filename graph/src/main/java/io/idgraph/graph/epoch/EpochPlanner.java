@@ -37,7 +37,7 @@ import java.util.function.ObjLongConsumer;
  * any order.
  */
 public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
-    static final int READ_SET_BYTES_MAX = 16 << 20;
+    public static final int READ_SET_BYTES_MAX = 16 << 20;
 
     /** Fits an entry of the log. The profiles that the current rules leave in slices come to less. */
     static final int ONE_EVENT_BYTES_MAX = 28 << 20;

@@ -36,6 +36,11 @@ public final class EpochRun implements AutoCloseable {
     /** Loading this much of a read set counts as one unit of work. */
     private static final int BYTES_PER_WORK = 64;
 
+    /** A run takes about five times its read set on the heap. */
+    private static final int PAUSED_READ_BYTES_MAX = 4 << 20;
+
+    private static final int SMALL_READ_BYTES = 256 << 10;
+
     private static final int BYTES_PER_RAISE = 18;
     private static final int BYTES_PER_NEW_LINK = 128;
 
@@ -45,6 +50,7 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private final Home home;
+    private final Memory memory;
     private final Placement before;
     private final EpochPlan plan;
     private final ScratchSlice scratch;
@@ -57,6 +63,7 @@ public final class EpochRun implements AutoCloseable {
     /** Has passed the settled repeats that have been decided, whose marks are in the streams. */
     private final SettledRepeats repeats;
 
+    private long readSetBytes;
     private boolean wasRestored;
     private Horizons horizonsBefore;
     private int loadedParts;
@@ -69,12 +76,16 @@ public final class EpochRun implements AutoCloseable {
         this(
                 home,
                 placement,
+                memory,
                 plan,
                 new ScratchSlice(home.keys(), memory, plan.unsettledEvents(), partBytes),
                 partBytes);
     }
 
-    private EpochRun(Home home, Placement before, EpochPlan plan, ScratchSlice scratch, int partBytes) {
+    private EpochRun(Home home, Placement before, Memory memory, EpochPlan plan, ScratchSlice scratch, int partBytes) {
+        this.memory = memory;
+        readSetBytes = EpochPlan.bytesIn(plan.readSet);
+        memory.countReadSets(readSetBytes);
         this.partBytes = partBytes;
         this.home = home;
         this.before = before;
@@ -132,6 +143,11 @@ public final class EpochRun implements AutoCloseable {
         return overflows;
     }
 
+    /** False if it should be given all the work it needs, because the heap has enough other runs that are half done. */
+    public boolean mayPause() {
+        return readSetBytes < SMALL_READ_BYTES || memory.countReadSets(0) - readSetBytes <= PAUSED_READ_BYTES_MAX;
+    }
+
     /** Whether the run is too large to be saved, and has to be finished instead. */
     public boolean outgrewHeap() {
         return scratch.outgrewHeap();
@@ -162,6 +178,7 @@ public final class EpochRun implements AutoCloseable {
         EpochRun run = new EpochRun(
                 home,
                 Placement.read(in),
+                memory,
                 EpochPlan.read(in),
                 ScratchSlice.read(in, home.keys(), memory, partBytes),
                 partBytes);
@@ -181,6 +198,8 @@ public final class EpochRun implements AutoCloseable {
 
     @Override
     public void close() {
+        memory.countReadSets(-readSetBytes);
+        readSetBytes = 0;
         scratch.close();
         overflows.values().forEach(Stash::release);
     }

@@ -46,6 +46,7 @@ public final class Memory {
     private long usedBytes;
     private long heapBytes;
     private long heapWrites;
+    private long readSetBytes;
     private final AtomicLong pooledBytes = new AtomicLong();
 
     public Memory() {
@@ -90,6 +91,11 @@ public final class Memory {
     /** Rises whenever a live record changes, which may leave its size as it was. */
     public long heapWrites() {
         return heapWrites;
+    }
+
+    /** Counts the read sets of the epochs that have begun to run and not ended, and gives their total. */
+    public long countReadSets(long change) {
+        return readSetBytes += change;
     }
 
     /** All pages ever handed out. Free ones are used again, and stay resident until then. Any thread may ask. */
