@@ -188,6 +188,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [ways-in](ways-in.md): what each way in costs.
 - [console-outcomes-and-alerts](console-outcomes-and-alerts.md): what the console and the alerts may claim.
 - [stamping](stamping.md): profile IDs on a Kafka stream.
+- [stamps-from-the-rules](stamps-from-the-rules.md): the ID at a link's position, and never a later holder's.
 - [fast-tools](fast-tools.md): the commands' own CPU.
 - [stats](stats.md): a tenant's exact counts, by a background scan.
 - [console-plots](console-plots.md): the console's plots and the dashboard.
