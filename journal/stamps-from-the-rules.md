@@ -25,29 +25,34 @@ neither names a pair. Marks do not tell when he got it: they rise with each sigh
 
 | Option | Verdict |
 |---|---|
-| `null` if the link has a stale or held pair | It misses links of one identifier, and a browser that went along with the phone. It also takes the ID from a phone that is still hers |
-| `null` for a late link, if the identifier has met two people | The owner of a shared tablet would lose stamps for ever. It stays for links dated before the upgrade, of which nothing better is known |
+| `null` if the link has a stale or held pair | It misses links of one identifier, and a browser that went along with the phone. It also takes the ID from a phone that is still hers. A narrower form stays, below |
+| `null` for a late link, if the identifier has met two people | The owner of a shared tablet would lose stamps for ever. |
 | A table of handovers at the home | Each guest who registers would add to it, and a spread tenant's home must stay small |
 | Note the owner only at a split | Wrong if he is merged in first, and she is then unlinked: the phone stays with the owner |
 | **Each member keeps the earlier owners of its profile, and until when** | Chosen. It travels with the member, and goes with it |
 
 `HolderNotes` adds an entry when a merge or split gives a member's profile another owner, unless the old one was a browser. A link gets `null` if an owner since its time is no longer in the profile, and
-another person is. So a merge costs no stamp, nor does a block that is lifted, and an identifier that has gone to nobody gets its own new ID.
+somebody else is: another person, or any member that this owner never had. So a merge costs no stamp, nor does a block that is lifted, and an identifier that has gone to nobody gets its own new ID.
 
 - **The time** is the event's, but no less than the member's seen time. So a resent link is covered whatever the clocks said. The system's own events have no real time, and take the tenant's latest.
   Taking that for all events was simpler, but would have cost a backfill into a live tenant its stamps.
-- **A profile that only a phone or browser owns** has no person to part from. There an `unlink` or `hold` makes its ends each other's former holders.
+- **An identifier that was the owner** has nobody to part from, so only the link's other identifiers tell whose it was. `HandoverCheck` gives `null` if one of them has been retracted, cut or erased since, and the identifier has
+  come to another owner or has other company. An email that still owns its profile stays its person's.
+- **What came into a merge with a login, and leaves with it,** has not changed hands, and notes nothing. So undoing a wrong merge costs no stamps. A guest's email can itself pass on, so there it errs towards `null`.
+- **For a link from before the upgrade,** a retracted or cut pair stands in for the entries.
 - **A member keeps four entries.** Earlier ones become one that counts as gone, which errs towards `null`.
 - **A link that is resent under its `id` with a new time** may be of any time. We first treated every such resend so, and the present holder's got `null`. A second entry in `RecentLinks` would have halved its memory in tenants
   with expiry. The hash's low 12 bits only choose its lane, so they now hold the time modulo 4,093. One new time in 4,093 goes unnoticed.
-- **It errs towards `null`** after a wrong merge is undone: late links of the weaker identifiers on the loser's side have been another's since. A link that is dated before an `unlink` is late, also if the `unlink` took its time from its receipt.
+- **Clocks err towards `null`.** After Ann's clock was 20 hours fast, Bob's links have no stamp until that time, since hers and his cannot be told apart. A link that is dated before an `unlink` is late, also if that took its time from its receipt.
 
 An entry takes about 13 bytes in a record, and 36 on the heap. Plain links write none, since they change no person's profile to another owner.
 
 ## Checks
 
 `StampPropertiesTest` plays random stories with every op, delayed and resent links, aliases and changes of policy. Its judge sees only lookups after each event, and a spread tenant must give the same stamps.
-CI plays 100 stories. We played 8,000, and four planted bugs show that it can fail. The first judge compared an identifier only with itself since its last removal. Reading the code showed the hole, a resend with a new time after an erasure, and both were mended.
+CI plays 100 stories, and we played 5,000. Four planted bugs show that it can fail. The first judge compared an identifier only with itself since its last removal. Reading the code showed the hole, a resend with a new time after an erasure, and both were mended.
+
+The property and the code shared their idea of a person, so it passed 8,000 stories of a first version that [a tester then broke](bugs/stamp-for-guests-and-owners.md) in minutes.
 
 Three real nodes went from 0.6.0 to this release one at a time, and were finalized, under 2,984 handovers with stamps. Until the finalize every node answered as 0.6.0 does. After it all 526 were right, and the replicas were equal.
 The promise check of features judged 25,320 stamps under faults, of which 184 were `null`, and found none wrong.

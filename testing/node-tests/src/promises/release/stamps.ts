@@ -25,8 +25,10 @@ export function judgeStamp(found: Findings, past: Past, link: Event, result: Res
     const since = past.hasNewTime(link, position) ? 0 : ts;
     const earlier = past.formerProfiles(wanted, position).filter(({ end }) => past.latestTime(end) >= since);
     const hasLeftAnybody = earlier.length >= HOLDERS_MAX || earlier.some(({ members }) => members().some(hasGone));
-    // The last release kept no holders, and these links are dated before the upgrade.
-    found.require("null stamp", of === wanted && isWithAnother && (hasLeftAnybody || past.isUpgraded), evidence);
+    const isContradicted = past.latestTime(position - 1) >= since && validOf(link).some(hasGone);
+    // The last release kept no holders, and an upgraded tenant's links are all dated before the upgrade.
+    const hasPassedOn = rankOf(wanted) > 0 && mates.length > 0 && (hasLeftAnybody || isContradicted || past.isUpgraded);
+    found.require("null stamp", of === wanted && hasPassedOn, evidence);
     return;
   }
   found.require("stamp", of === wanted && id === own && version === past.versionOf(own, position), evidence);
@@ -38,8 +40,12 @@ export function judgeStamp(found: Findings, past: Past, link: Event, result: Res
   found.require("later holder", !(isWithAnother && hasLeftAPerson()), evidence);
 }
 
+function validOf(link: Event): string[] {
+  return link.identifiers.filter((identifier) => identifier !== PLACEHOLDER);
+}
+
 function subjectOf(link: Event): string {
-  const valid = link.identifiers.filter((identifier) => identifier !== PLACEHOLDER);
+  const valid = validOf(link);
   const isEmail = (identifier: string) => kindOf(normalise(identifier)) === "email";
   return strongest([...valid.filter(isEmail), ...valid]) ?? "";
 }

@@ -29,7 +29,7 @@ public record Decision(
             Effects.Writer effects) {
         ProfileStore profiles = new ProfileStore(home, slice, work, buffers);
         Workspace workspace = new Workspace(home, slice, profiles, buffers);
-        var holders = new HolderNotes(home, workspace, profiles, work);
+        var holders = new HolderNotes(home, profiles, work);
         return new Decision(
                 home, slice, workspace, profiles, holders, outcomes, changes, effects, work, new Steps(work));
     }

@@ -5,7 +5,10 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * For each member, the earlier owners of its profile, and until when each held it. They tell whether a late link is from
@@ -34,25 +37,43 @@ public final class FormerHolders {
 
     /** Whether the member was held at this time, or later, by somebody who is not in its profile now. */
     public boolean hasLeftOneSince(Profile profile, int member, long ts) {
-        long[] list = lists.of(member);
-        for (int at = 0; at < list.length; at += 2) {
-            if (ts <= list[at + 1]) {
-                int holder = profile.memberAged(list[at]);
-                if (holder == IdentifierList.ABSENT || !profile.has(holder)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return holdersLeftSince(profile, member, ts).findAny().isPresent();
     }
 
-    /** For all the profile's members that can pass on, which a login and an alias cannot. */
-    public void addToAll(Profile profile, long holderAge, long ts) {
+    /** Whether its profile also has a member that such a holder never had. */
+    public boolean hasMetNewcomerSince(Profile profile, int member, long ts) {
+        return holdersLeftSince(profile, member, ts)
+                .anyMatch(holder -> IntStream.range(0, profile.members().slots())
+                        .anyMatch(other ->
+                                profile.has(other) && !profile.isAlias(other) && untilOf(other, holder) == Marks.NONE));
+    }
+
+    /** For a profile that is about to get a stronger owner. A login notes itself, to know later who came with it. */
+    public void noteMerge(Profile profile, int owner, long ts) {
+        addToAll(
+                profile,
+                profile.age(owner),
+                ts,
+                member -> member == owner ? isLogin(profile, owner) : mayPassOn(profile, member));
+    }
+
+    /** For a piece that has lost its holder. What has been with its owner's login since before their merge has not changed hands. */
+    public void noteParting(Profile piece, long holderAge, int owner, long ts) {
+        long ownerAge = piece.age(owner);
+        long mergedAt = isLogin(piece, owner) ? untilOf(owner, ownerAge) : Marks.NONE;
+        addToAll(
+                piece,
+                holderAge,
+                ts,
+                member -> mayPassOn(piece, member) && (mergedAt == Marks.NONE || untilOf(member, ownerAge) < mergedAt));
+    }
+
+    private void addToAll(Profile profile, long holderAge, long ts, IntPredicate isMeant) {
         long[] last = {};
         for (int member = profile.nextMember(0);
                 member < profile.members().slots();
                 member = profile.nextMember(member + 1)) {
-            if (profile.age(member) != holderAge && !profile.isAlias(member) && !isLogin(profile, member)) {
+            if (isMeant.test(member)) {
                 long[] list = with(profile, member, holderAge, ts);
                 // The members of a large profile mostly get the same.
                 last = Arrays.equals(list, last) ? last : list;
@@ -61,8 +82,26 @@ public final class FormerHolders {
         }
     }
 
-    public void add(Profile profile, int member, long holderAge, long ts) {
-        lists.put(member, with(profile, member, holderAge, ts));
+    private LongStream holdersLeftSince(Profile profile, int member, long ts) {
+        long[] list = lists.of(member);
+        return IntStream.range(0, list.length / 2)
+                .filter(entry -> ts <= list[2 * entry + 1])
+                .mapToLong(entry -> list[2 * entry])
+                .filter(age -> {
+                    int holder = profile.memberAged(age);
+                    return holder == IdentifierList.ABSENT || !profile.has(holder);
+                });
+    }
+
+    /** {@link Marks#NONE} if that holder never had the member. */
+    private long untilOf(int member, long holderAge) {
+        long[] list = lists.of(member);
+        for (int at = 0; at < list.length; at += 2) {
+            if (list[at] == holderAge) {
+                return list[at + 1];
+            }
+        }
+        return Marks.NONE;
     }
 
     /** Takes those that come next in a record. */
@@ -114,6 +153,10 @@ public final class FormerHolders {
         list[2] = GONE;
         list[3] = Math.max(list[1], list[3]);
         return Arrays.copyOfRange(list, 2, end);
+    }
+
+    private static boolean mayPassOn(Profile profile, int member) {
+        return !profile.isAlias(member) && !isLogin(profile, member);
     }
 
     private static boolean isLogin(Profile profile, int member) {

@@ -3,18 +3,14 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.draft.Work;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.policy.Ranking;
-import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.IdentifierList;
-import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
-import io.idgraph.graph.profile.Standing;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Stamp;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.state.RecentLinks;
 import io.idgraph.graph.table.Fingerprint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.IntStream;
@@ -47,8 +43,8 @@ final class Stamper {
     /** {@code leftOut} has a bit for the place of each identifier that did not count. No weaker one stands in for it. */
     void stamp(EventCursor link, int leftOut) {
         if (leftOut == Barring.all(link) && hasFingerprints(link)) {
-            return; // Only the gateway knows which was the strongest, and it can tell from the status that this is
-            // nobody.
+            // Only the gateway knows which was the strongest, and it can tell from the status that this is nobody.
+            return;
         }
         work.addFullEvent();
         for (int rest = strongestOf(ranking, link); rest != 0; rest &= rest - 1) {
@@ -90,7 +86,7 @@ final class Stamper {
             int member = found.members().indexOf(link.array(), offset, length);
             if (member != IdentifierList.ABSENT) {
                 Profile profile = found.holderOf(member);
-                boolean isOwn = !hasPassedOn(profile, member, link);
+                boolean isOwn = !new HandoverCheck(home, slice, work, link, place, profile, member).hasPassedOn();
                 if (isOwn) {
                     outcomes.addStamp(place, ids.scrambled(profile.id()), profile.version());
                 }
@@ -98,66 +94,5 @@ final class Stamper {
             }
         }
         return false;
-    }
-
-    private boolean hasPassedOn(Profile profile, int member, EventCursor link) {
-        return (hasLeftAHolderSince(profile, member, link.ts())
-                        || mayHaveLeftOneUnnoted(profile, member, link)
-                        || mayBeFromAnothersTime(profile, member, link))
-                && isWithAnotherPerson(profile, member);
-    }
-
-    private boolean hasLeftAHolderSince(Profile profile, int member, long ts) {
-        work.addEdgesSeen(profile.formerHolders().hasAny(member) ? profile.size() : 0);
-        return profile.formerHolders().hasLeftOneSince(profile, member, ts);
-    }
-
-    /** A link that is resent under its ID with a new time may be of any time. Its identifier may even have been removed since. */
-    private boolean mayBeFromAnothersTime(Profile profile, int member, EventCursor link) {
-        if (!link.hasId()) {
-            return false;
-        }
-        byte[] array = profile.members().array();
-        int offset = profile.members().offset(member);
-        boolean mayHaveReturned = home.mayRemove()
-                && (home.horizons().of(array, offset) != Marks.NONE
-                        || home.erasures().floorOf(array, offset) != null);
-        if (!mayHaveReturned && !hasLeftAHolderSince(profile, member, Marks.NONE)) {
-            return false;
-        }
-        work.addEdgesSeen(RecentLinks.PER_LANE);
-        return home.recentLinks().isResentWithNewTime(link);
-    }
-
-    /** Earlier editions kept no holders, but a member that has changed hands has partners outside, or has met two people. */
-    private boolean mayHaveLeftOneUnnoted(Profile profile, int member, EventCursor link) {
-        long notedSince = home.policy().editionSince();
-        return notedSince != 0
-                && link.ts() <= notedSince
-                && (profile.holds().of(member).partners() > 0 || History.hasMetTwoOfAKind(profile.history(member)));
-    }
-
-    /** Whether another member stands for a person, and at least as well. A login is nobody's but its own. */
-    private boolean isWithAnotherPerson(Profile profile, int member) {
-        Standing own = standingOf(profile, member);
-        if (own == Standing.LOGIN) {
-            return false;
-        }
-        Standing least = own == Standing.BROWSER ? Standing.WEAK : own;
-        int owner = home.limits().ownerOf(profile);
-        if (owner != member && !least.isAbove(standingOf(profile, owner))) {
-            return true;
-        }
-        work.addMembersMoved(profile.size());
-        for (int other = 0; other < profile.members().slots(); other++) {
-            if (other != member && profile.has(other) && !least.isAbove(standingOf(profile, other))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private Standing standingOf(Profile profile, int member) {
-        return ranking.standingOf(profile.members().array(), profile.members().offset(member));
     }
 }

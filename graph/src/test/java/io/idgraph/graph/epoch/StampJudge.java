@@ -145,10 +145,14 @@ final class StampJudge {
                     .isFalse();
             return sighting.happened == past.size() - 2 ? "new" : "late";
         }
+        boolean isLate =
+                sighting.hasHadNewTime || link.is(Flags.UNSURE) || link.ts() <= past.get(past.size() - 2).latestTs;
+        boolean isContradicted =
+                isLate && !link.identifiers().stream().map(this::lifeOf).allMatch(now.people::containsKey);
         boolean mayHaveLeft = sighting.hasHadNewTime
                 ? mayHaveReturned(named) || hasLeftAnybodySince(lead, Long.MIN_VALUE)
                 : hasLeftAnybodySince(lead, link.ts());
-        assertThat(isWithAnotherPerson(lead) && mayHaveLeft)
+        assertThat(now.people.size() > 1 && now.people.get(lead) != Standing.LOGIN && (mayHaveLeft || isContradicted))
                 .as("%s, though it has not passed on", what)
                 .isTrue();
         return hasPassedOn(sighting, lead) ? "passed on" : "may have passed on";
@@ -170,12 +174,30 @@ final class StampJudge {
         }
         ProfileView herNow = tenant.read(reads -> reads.profile(hers.id, false)).profile();
         return (herNow == null || !herNow.id().equals(past.getLast().profiles.get(lead).id))
-                && isWithAnotherPerson(lead);
+                && !hasALoginOf(hers, lead)
+                && (isWithAnotherPerson(lead)
+                        || (past.get(then).profiles.containsKey(lead) && hasNewcomer(lead, then)));
     }
 
     /** Only its time tells when a link that comes for the first time happened. */
     private boolean isOutOfOrder(Sighting sighting, Life lead) {
         return changesOfId(lead, sighting.happened).anyMatch(moment -> past.get(moment).ts < sighting.link.ts());
+    }
+
+    /** One that was there at the time is no later holder. */
+    private boolean hasALoginOf(Seen then, Life lead) {
+        return past.getLast().profiles.get(lead).people.entrySet().stream()
+                .anyMatch(each -> each.getValue() == Standing.LOGIN && then.people.containsKey(each.getKey()));
+    }
+
+    /** One that has come into being since its ID last changed. */
+    private boolean hasNewcomer(Life lead, int since) {
+        Map<Life, Standing> people = past.getLast().profiles.get(lead).people;
+        Moment changed = past.get(changesOfId(lead, since).max().orElse(past.size() - 1));
+        return people.get(lead) != Standing.LOGIN
+                && people.entrySet().stream()
+                        .anyMatch(each ->
+                                each.getValue() != Standing.ALIAS && !changed.profiles.containsKey(each.getKey()));
     }
 
     private boolean mayHaveReturned(Identifier named) {

@@ -15,15 +15,20 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.FormerHolders;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Stamp;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the small worlds of {@code StampPropertiesTest} do not reach. */
 class StampsTest {
     private static final String PHONE = "phone:+14155552671";
+    private static final String EMAIL = "email:ann@shop.org";
     private static final long THEN = 1_700_000_000_000L;
 
     private LocalTenant tenant = new LocalTenant();
@@ -72,6 +77,63 @@ class StampsTest {
         assertThat(stampOf(THEN + 10L * last, PHONE)).isEqualTo(idOf("login:u0"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            link login:ann P           | P cookie:c        | unlink login:ann P; unlink P cookie:c; link P cookie:his
+            link login:ann P           | P                 | unlink login:ann P; link P cookie:his
+            link login:ann card:k      | card:k cookie:c   | unlink login:ann card:k; unlink card:k cookie:c; link card:k P
+            link card:k; link card:k E | card:k cookie:c   | unlink card:k E cookie:c; link card:k login:bob
+            link login:bob             | card:k P          | unlink card:k P; link card:k login:bob
+            link login:bob             | E P               | unlink E P; link E login:bob
+            link login:bob             | card:k cookie:c   | link card:k login:bob; unlink card:k cookie:c
+            link login:bob             | P cookie:c        | unlink P cookie:c; link P cookie:his
+            link login:bob             | P cookie:c        | block cookie:c; link P login:bob
+            link login:bob             | P cookie:c        | hold P cookie:c; link P login:bob
+            link login:bob             | P cookie:c        | erase cookie:c; link P login:bob
+            link cookie:other          | device:d cookie:c | erase cookie:c; link device:d login:bob
+            """)
+    void herResentLinkGetsNobody(String before, String hers, String after) {
+        Event link = play(before, hers, after);
+
+        assertThat(stampOf(link)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            link login:bob; link login:ann P | P cookie:c | release login:ann login:bob; unlink login:ann login:bob
+            link login:ann P                 | P cookie:c | unlink P cookie:c; link P cookie:new
+            link login:ann P                 | P cookie:c | unlink login:ann P
+            link E cookie:old                | E cookie:c | unlink E cookie:c; link E cookie:new
+            link login:bob cookie:c          | P cookie:c | link P cookie:new
+            link cookie:other                | P cookie:c | unlink P cookie:c
+            """)
+    void butNotIfNobodyElseHasIt(String before, String hers, String after) {
+        Event link = play(before, hers, after);
+
+        assertThat(stampOf(link)).isEqualTo(idOf(link.identifiers().getFirst().toString()));
+    }
+
+    @Test
+    void aNewLinkWithABlockedPartnerKeepsItsStamp() {
+        Event old = play("link P cookie:own", "P cookie:hub", "block cookie:hub");
+
+        assertThat(stampOf(new Event(Op.LINK, null, THEN + 100, old.identifiers(), old.flags())))
+                .isEqualTo(idOf(PHONE));
+    }
+
+    @Test
+    void aHeldGiftCostsNoStampOfALinkFromBeforeTheUpgrade() {
+        tenant = new LocalTenant(Policy.defaultOf(Edition.SIXTH));
+        tenant.apply(
+                link(THEN, EMAIL, "cookie:c"),
+                link(THEN, "login:ann", EMAIL),
+                link(THEN, "login:bob", "email:bob@shop.org"),
+                link(THEN, "login:bob", EMAIL));
+        tenant.home.changePolicy(PolicyChange.upgrade(THEN + 100));
+
+        assertThat(stampOf(THEN, EMAIL)).isEqualTo(idOf("login:ann"));
+    }
+
     @Test
     void anEarlierEditionGivesNoStamp() {
         tenant = new LocalTenant(Policy.defaultOf(Edition.SIXTH));
@@ -116,12 +178,33 @@ class StampsTest {
                 .toArray(Event[]::new));
     }
 
+    /** Applies the events, which are a millisecond apart, and returns her link. */
+    private Event play(String before, String hers, String after) {
+        Event link = null;
+        long ts = THEN;
+        for (String line : (before + "; hers " + hers + "; " + after).split("; ", -1)) {
+            String[] words =
+                    line.replace(" P", " " + PHONE).replace(" E", " " + EMAIL).split(" ", -1);
+            String[] named = Arrays.copyOfRange(words, 1, words.length);
+            ts++;
+            if (words[0].equals("hers")) {
+                link = flagged(Flags.ASKS_FOR_STAMP, ts, named);
+                assertThat(stampOf(link)).isNotNull();
+            } else {
+                Op op = Op.valueOf(words[0].toUpperCase(Locale.ROOT));
+                int flags = op == Op.ERASE ? Flags.ONLY_NAMED : Flags.NONE;
+                tenant.apply(new Event(op, "e" + ts, ts, link(0, named).identifiers(), flags));
+            }
+        }
+        return link;
+    }
+
     private @Nullable String stampOf(long ts, String identifier) {
-        return tenant.apply(flagged(Flags.ASKS_FOR_STAMP, ts, identifier))
-                .outcomes()
-                .stamps(0)
-                .getFirst()
-                .profileId();
+        return stampOf(flagged(Flags.ASKS_FOR_STAMP, ts, identifier));
+    }
+
+    private @Nullable String stampOf(Event link) {
+        return tenant.apply(link).outcomes().stamps(0).getFirst().profileId();
     }
 
     private String idOf(String identifier) {

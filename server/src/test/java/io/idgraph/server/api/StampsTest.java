@@ -118,6 +118,7 @@ class StampsTest extends StampFixture {
 
     @Test
     void whatStaysHersKeepsItsStamps() {
+        send(link("login:ann", PHONE));
         String[] hers = {link("cookie:c"), link(EMAIL, "cookie:c"), link(PHONE, "cookie:d"), link("cookie:c")};
         send(hers);
         send(link("login:ann", EMAIL, PHONE), link("login:bob", "cookie:c"), op("unlink", PHONE, "cookie:d"));
