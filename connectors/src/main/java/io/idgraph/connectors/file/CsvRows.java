@@ -65,12 +65,9 @@ public final class CsvRows implements HeadedRows {
             return new Row.Unusable(line, problem);
         }
         boolean isShort = cutEnd.isAt(records.endsWithin(), cells);
-        Row row = maker.toRow(line, cells);
-        if (!(row instanceof Row.Link link) || !records.endsWithin()) {
-            return row;
-        }
-        return isShort
+        Row row = maker.toRow(line, cells, records.endsWithin() ? padded.getLast() : null);
+        return isShort && row instanceof Row.Link link && link.openEnd() != Row.OpenEnd.NONE
                 ? LastRows.heldBack(link, CutEnd.PROBLEM)
-                : new Row.Link(line, link.tenant(), link.event(), link.brands(), link.fullName(), maker.endOf(cells));
+                : row;
     }
 }

@@ -26,6 +26,9 @@ final class Repairs {
     /** A double holds 15 digits. A longer ID has lost some, and may be another's. */
     private static final Pattern ZERO_FRACTION = Pattern.compile("(\\+?\\d{1,15})[.,](?:00?|0{4,})");
 
+    /** A separator, an invisible character or a float's fraction shows that the value before it is whole. */
+    private static final Pattern AFTER_A_VALUE = Pattern.compile("(?:[,;>\\p{Cf}]|\\d\\.0)[\\s\\p{Z}]*$");
+
     private static final Pattern WIDE_DIGITS = Pattern.compile("[\\uFF10-\\uFF19]+");
     private static final String BARE_ADDRESS = "[^\\s<>,;:\"@]+@[^\\s<>,;:\"@]*[^\\s<>,;:\"@.]";
 
@@ -62,6 +65,27 @@ final class Repairs {
     boolean isValid(String identifier) {
         byte[] text = identifier.getBytes(UTF_8);
         return normaliser().normalise(text, 0, text.length) == null;
+    }
+
+    /**
+     * Whether the identifier may be what a cut has left of a longer one.
+     *
+     * @param cell which ends with it
+     */
+    boolean mayBeCut(String identifier, String cell) {
+        if (AFTER_A_VALUE.matcher(cell).find() || Person.typeOf(identifier).endsWith("_sha256")) {
+            return false;
+        }
+        // Where the tenant's region cannot be read, a national number is invalid only here. Without the spaces, a
+        // number
+        // in E.164 would pass at any length.
+        return !identifier.startsWith("phone:")
+                || !isValid(identifier)
+                || (isLinked(identifier) && (isLinked(identifier + " 1") || isLinked(identifier + " 11")));
+    }
+
+    private boolean isLinked(String identifier) {
+        return isValid(identifier) && normaliser().linkFlaw() == null;
     }
 
     /** One value, or each of the addresses in a list. */

@@ -58,23 +58,18 @@ final class RowMaker {
                 || column == typeColumn;
     }
 
-    /** What a cut inside the last of these cells would have changed. */
-    Row.OpenEnd endOf(List<String> cells) {
-        int last = cells.size() - 1;
-        if (last >= columns.size() || SpreadsheetCells.isMissing(cells.get(last))) {
-            return Row.OpenEnd.NONE;
-        }
-        if (tenantColumns.contains(last)) {
-            return Row.OpenEnd.TENANT;
-        }
-        return columns.get(last).type() == null || columns.get(last).isTime()
-                ? Row.OpenEnd.NONE
-                : Row.OpenEnd.LAST_IDENTIFIER;
-    }
-
-    /** Null for a row that is to be skipped. Cells may be missing only under the last columns, if those have no name. */
     @Nullable
     Row toRow(long line, List<String> cells) throws BadFileException {
+        return toRow(line, cells, null);
+    }
+
+    /**
+     * Null for a row that is to be skipped. Cells may be missing only under the last columns, if those have no name.
+     *
+     * @param openCell the last cell as it stands, if the file ends in it
+     */
+    @Nullable
+    Row toRow(long line, List<String> cells, @Nullable String openCell) throws BadFileException {
         String givenType = typeColumn < 0 ? null : cells.get(typeColumn);
         if (identifierTable != null && givenType != null && identifierTable.ignores(givenType)) {
             return null;
@@ -92,11 +87,36 @@ final class RowMaker {
         }
         return routing.route(line, tenants, (route, brands) -> {
             Row row = toRow(line, cells, route, brands);
+            if (openCell != null && row instanceof Row.Link link) {
+                return new Row.Link(
+                        line,
+                        link.tenant(),
+                        link.event(),
+                        brands,
+                        link.fullName(),
+                        endOf(link, cells, openCell, route));
+            }
             return identifierTable != null && row instanceof Row.Unusable refused
                     ? new Row.Unusable(
                             line, refused.code(), refused.reason(), memberIn(line, cells, route, identifierTable))
                     : row;
         });
+    }
+
+    /** What a cut inside the last cell may have changed. */
+    private Row.OpenEnd endOf(Row.Link row, List<String> cells, String openCell, Routing.Route route) {
+        int last = cells.size() - 1;
+        if (last >= columns.size() || SpreadsheetCells.isMissing(cells.get(last))) {
+            return Row.OpenEnd.NONE;
+        }
+        if (tenantColumns.contains(last)) {
+            return Row.OpenEnd.TENANT;
+        }
+        boolean isIdentifier =
+                columns.get(last).type() != null && !columns.get(last).isTime();
+        return isIdentifier && route.repairs().mayBeCut(row.identifiers().getLast(), openCell)
+                ? Row.OpenEnd.LAST_IDENTIFIER
+                : Row.OpenEnd.NONE;
     }
 
     /** A value that cannot be sent still shows that its group is not whole, and a login that it has one more. */
