@@ -1,4 +1,4 @@
-# Erasing a hub of a spread tenant
+# Erasing a hub
 
 ## The problem
 
@@ -11,7 +11,8 @@ After an election it was [logged twice, or refused and carried out](bugs/hub-era
 
 From the seventh edition the erasure comes first. If it does not fit an epoch alone, the leader gives it the flag `LEAVES_HELD_PAIRS`, and
 drafts it again. The rules then remove its members as usual, but read none of their held pairs. It is one ordinary entry with an ordinary
-receipt, so no read and no part of the protocol has to know. The flag is in the log, so a replay needs no threshold.
+receipt, so no read and no part of the protocol has to know. The flag is in the log, so a replay needs no threshold. A whole tenant's leader
+sets it from 32,768 held pairs on, since that tenant's writes wait while one entry drops them.
 
 The pairs that are left are *orphans*.
 
@@ -38,5 +39,5 @@ None of these was built.
 - `held` and `subject` show an orphan until the pass has reached it, at about 12,000 pairs a second, and it counts for its partner until then.
 - Such an erasure lists the usual 1,000 partners only for the identifiers that it names, with emails as hashes, and about 30 for other members. It takes along no [alias that a block has cut off](bugs/erasure-leaves-blocked-logins-alias.md).
 - The model drops the pairs at once. No run of the checker has so many.
-- A whole tenant still drops all pairs within the erasure's entry, in steps, and its own writes wait for that.
+- A recovery without the archive or the home, before the pass has ended, takes the orphans for held pairs.
 - The old way stays for level 3, and can go with it.

@@ -6,6 +6,7 @@ import static io.idgraph.node.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.Levels;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.event.Event;
@@ -17,6 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread tenant erases Ada, whose kiosk has very many held pairs, while a release makes her several people. */
 @Tag("long")
@@ -25,28 +30,61 @@ class CrowdedErasureTest {
     private static final int PER_WRITE = 5_000;
     private static final int MANY_WRITES = 27;
 
-    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
-    private final RestoreFixture fixture = new RestoreFixture(cluster);
-    private final TenantEntry tenant = fixture.tenant("t", 3);
+    private TestCluster cluster;
+    private RestoreFixture fixture;
+    private TenantEntry tenant;
 
-    @Test
-    void oneOfAFewEpochsIsAllOrNothingThoughItsLeaderDies() {
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.THIRD, Levels.FOURTH})
+    void oneOfAFewEpochsIsAllOrNothingThoughItsLeaderDies(int level) {
+        start(level, 3);
         assertAllOrNothing(4, true);
     }
 
-    @Test
-    void noWriteComesBetweenTheEpochsOfALargerOne() {
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.THIRD, Levels.FOURTH})
+    void noWriteComesBetweenTheEpochsOfALargerOne(int level) {
+        start(level, 3);
         assertAllOrNothing(MANY_WRITES, false);
     }
 
-    @Test
-    void aLargerOneIsAllOrNothingThoughItsLeaderDies() {
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.THIRD, Levels.FOURTH})
+    void aLargerOneIsAllOrNothingThoughItsLeaderDies(int level) {
+        start(level, 3);
         assertAllOrNothing(MANY_WRITES, true);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3,4", "1,8"})
+    void itIsLoggedFirstAndNoEpochTakesItsHeldPairs(int partitions, int writes) {
+        start(Levels.FOURTH, partitions);
+        assertLoggedFirst(writes);
+    }
+
     @Test
-    void itIsLoggedFirstAndNoEpochTakesItsHeldPairs() {
+    @ExpectedToFail(value = "the sixth edition needs the pairs gone first", withExceptions = AssertionError.class)
+    void soItIsBeforeTheFinalize() {
+        start(Levels.THIRD, 3);
+        assertLoggedFirst(4);
+    }
+
+    @Test
+    void untilThenNoEpochTakesSoManyPairsThatItStallsTheShard() {
+        start(Levels.THIRD, 3);
         crowd(4);
+        long before = fixture.describe(tenant).position();
+
+        long erasure = cluster.write("n0", tenant, operator(Op.ERASE, "e", 2, "login:ada"))
+                .position(0);
+
+        assertThat(erasure - before)
+                .as("pairs detached ahead")
+                .isGreaterThan(4 * PER_WRITE - ErasurePlanner.HELD_PAIRS_MAX);
+    }
+
+    private void assertLoggedFirst(int writes) {
+        crowd(writes);
         cluster.world.runFor(5_000);
         long before = fixture.describe(tenant).position();
 
@@ -59,7 +97,7 @@ class CrowdedErasureTest {
                 .as("pairs dropped ahead of the next write")
                 .isLessThan(ErasurePlanner.HELD_PAIRS_MAX);
         assertThat(fixture.describe(tenant).counts().held())
-                .isGreaterThan(4 * PER_WRITE - ErasurePlanner.HELD_PAIRS_MAX);
+                .isGreaterThan(writes * PER_WRITE - ErasurePlanner.HELD_PAIRS_MAX);
         assertThat(cluster.resolve("n0", tenant, IdentityService.LATEST, KIOSK).profiles())
                 .containsOnlyNulls();
         cluster.world.machine(cluster.leaderOfHome(tenant)).kill();
@@ -70,6 +108,7 @@ class CrowdedErasureTest {
 
     @Test
     void aWholeTenantsLargeErasureIsReplayedIntoSeveralPartitions() {
+        start(Levels.FOURTH, 3);
         TenantEntry whole = fixture.tenant("whole", 1);
         fixture.archive();
         fixture.snapshotAll();
@@ -89,6 +128,13 @@ class CrowdedErasureTest {
         assertThat(fixture.describe(copy).counts().held()).isZero();
         assertThat(fixture.describe(copy).shards()).hasSize(3);
         assertThat(fixture.export(copy)).isEqualTo(fixture.export(whole));
+    }
+
+    private void start(int level, int partitions) {
+        cluster = new TestCluster(
+                1, NodeSettings.defaults(), _ -> 4L << 30, 3, _ -> 1, _ -> new Levels(Levels.THIRD, level));
+        fixture = new RestoreFixture(cluster);
+        tenant = fixture.tenant("t", partitions);
     }
 
     private void crowd(int writes) {

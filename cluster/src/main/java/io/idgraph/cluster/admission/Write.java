@@ -1,12 +1,12 @@
 package io.idgraph.cluster.admission;
 
 import io.idgraph.cluster.write.request.RequestPart;
-import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.EventWeight;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.rules.CrowdedErasures;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -207,7 +207,7 @@ public final class Write {
         }
         EventBatch events = taken - from == batch.count() ? batch : batch.slice(from, taken);
         if (erasureLeavingPairs >= from) {
-            events = ErasurePlanner.leavingHeldPairs(events, erasureLeavingPairs - from);
+            events = CrowdedErasures.mark(events, erasureLeavingPairs - from);
         }
         return new Part(this, events, request.slice(from, taken), weightTaken);
     }

@@ -41,7 +41,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -122,13 +121,6 @@ public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>>
                 probe(event);
             }
         }
-    }
-
-    /** The batch in which this erasure reads no held pairs. It is the first cure for one that has too much to read. */
-    public static EventBatch leavingHeldPairs(EventBatch batch, int erasure) {
-        return batch.edited(event -> event.index() == erasure
-                ? new EventBatch.Edit(Flags.LEAVES_HELD_PAIRS, event.event().identifiers(), OptionalLong.empty())
-                : null);
     }
 
     /** The events to log ahead of a lone erasure that has too much to read, and has no other cure. */

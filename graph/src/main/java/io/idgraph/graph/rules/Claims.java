@@ -213,7 +213,8 @@ final class Claims {
             boolean isRecent = held == null && (stored.is(LinkFlags.CONFIRMED) || Places.mayClaim(a, b));
             stored = isRecent ? stored.with(Claim.RECENT, true) : stored;
             stored = Places.inLine(a, b, stored, home);
-            stored = held == null && (wasLeaver(a) || wasLeaver(b)) ? stored.withHeldAt(home.position()) : stored;
+            long heldAt = held != null ? held.heldAt() : wasLeaver(a) || wasLeaver(b) ? home.position() : 0;
+            stored = heldAt == stored.heldAt() ? stored : stored.withHeldAt(heldAt);
         }
         if (held == null || held.flags() != stored.flags() || held.claimant() != stored.claimant()) {
             stored = Objects.requireNonNull(tellEnds(a, b, held, stored, held == null ? 1 : 0, stored.mark()));

@@ -15,6 +15,7 @@ import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.ReadResponder;
+import io.idgraph.graph.rules.CrowdedErasures;
 import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
@@ -134,7 +135,7 @@ final class SpreadTenant {
         if (erasures.count() == 1
                 && leavesHeldPairs
                 && !erasures.events().getFirst().is(Flags.LEAVES_HELD_PAIRS)) {
-            return erase(ErasurePlanner.leavingHeldPairs(erasures, 0), pairsMax);
+            return erase(CrowdedErasures.mark(erasures, 0), pairsMax);
         }
         if (erasures.count() == 1) {
             logged.add(planner.wayOut());

@@ -5,7 +5,6 @@ import static io.idgraph.graph.rules.LocalTenant.identifier;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.graph.epoch.ErasurePlanner;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Flags;
@@ -151,7 +150,7 @@ class ErasureShortcutsTest {
     }
 
     private static EventBatch leavingPairs(Event erasure) {
-        return ErasurePlanner.leavingHeldPairs(EventBatch.of(List.of(erasure)), 0);
+        return CrowdedErasures.mark(EventBatch.of(List.of(erasure)), 0);
     }
 
     private static LocalTenant withAliases() {
