@@ -9,7 +9,7 @@ again, and a nightly import kept them there for ever.
 
 From the seventh edition, the home's leader puts a fingerprint in place of each identifier whose floor includes the link's time
 (`ResentValues`). It sees only the applied state, and other entries may come first. That is safe because floors only grow: the rules leave
-such an identifier out whatever has happened since. The log already showed just these values as hashes, so its readers see no change.
+such an identifier out whatever has happened since. The log already showed just these values as hashes, so its readers see no change but the ID.
 
 A fingerprint has no type and no text, and the link must act as the plain one would.
 
@@ -17,7 +17,7 @@ A fingerprint has no type and no text, and the link must act as the plain one wo
 |---|---|
 | That a login or an email drops the whole link | The flag `OF_ERASED_PERSON` |
 | The places by which outcomes name identifiers | A fingerprint keeps its value's place, out of order |
-| That the link is known by its ID | It carries the hash of its plain form, which the home keeps anyway |
+| That the link is known by its ID | It carries the hash of its plain form, which the home keeps anyway. The ID itself is hashed, since it may name her |
 | That the value has expired too | A floor now goes before a horizon, so the status is `erased` in both forms |
 | Which identifier is the anchor, or gets the stamp | A fingerprint ranks last. If the strongest is covered and others count, such a link stays plain |
 
@@ -39,4 +39,5 @@ These are still logged as they came. The purge positions fall for them, and so s
 
 - A resent `erase` or `unlink`. A duplicate is known by a hash of its text, which only a slice has, and it may name somebody who returns just before it.
 - A link whose time is not under the floor: it has no `ts`, or one that is ignored, or names only aliases. Whether it counts depends on what is logged first.
-- The rest of a link that is dropped whole, and its ID.
+
+The other identifiers of a link that is dropped whole are logged too, and go with the next purge.

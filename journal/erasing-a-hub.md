@@ -12,7 +12,7 @@ After an election it was [logged twice, or refused and carried out](bugs/hub-era
 From the seventh edition the erasure comes first. If it does not fit an epoch alone, the leader gives it the flag `LEAVES_HELD_PAIRS`, and
 drafts it again. The rules then remove its members as usual, but read none of their held pairs. It is one ordinary entry with an ordinary
 receipt, so no read and no part of the protocol has to know. The flag is in the log, so a replay needs no threshold. A whole tenant's leader
-sets it from 32,768 held pairs on, since that tenant's writes wait while one entry drops them.
+sets it beyond the same number, since that tenant's writes wait while one entry drops them.
 
 The pairs that are left are *orphans*.
 

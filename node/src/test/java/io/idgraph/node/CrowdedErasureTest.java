@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -56,10 +55,10 @@ class CrowdedErasureTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3,4", "1,8"})
-    void itIsLoggedFirstAndNoEpochTakesItsHeldPairs(int partitions, int writes) {
+    @ValueSource(ints = {1, 3})
+    void itIsLoggedFirstAndNoEpochTakesItsHeldPairs(int partitions) {
         start(Levels.FOURTH, partitions);
-        assertLoggedFirst(writes);
+        assertLoggedFirst(4);
     }
 
     @Test

@@ -75,7 +75,7 @@ class ErasureTest extends LossFixture {
         assertThat(erasure.heldPartners()).hasSize(Erasure.PARTNERS_LISTED_MAX);
         assertThat(erasure.truncated()).isTrue();
         assertThat(fixture.describe(shop).counts().identifiers()).isEqualTo(15_000);
-        cluster.world.runFor(partitions == 1 ? 0 : 5_000); // A spread tenant drops the pairs afterwards.
+        cluster.world.runFor(5_000); // The pairs go afterwards.
         assertThat(fixture.describe(shop).counts()).isEqualTo(new Counts(15_000, 15_000, 0));
     }
 

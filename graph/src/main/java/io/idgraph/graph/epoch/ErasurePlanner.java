@@ -18,6 +18,7 @@ import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ReadOp;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.Rounds;
+import io.idgraph.graph.rules.CrowdedErasures;
 import io.idgraph.graph.rules.ErasureTerms;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.MutationCursor;
@@ -56,8 +57,8 @@ import org.jspecify.annotations.Nullable;
  * No other epoch may run before this one, and none of its links is settled. The result is empty if they must be planned fewer at a time, or one after {@link #wayOut}.
  */
 public final class ErasurePlanner implements ScatterGather<Optional<EpochDraft>> {
-    /** Keeps an epoch short. A replay has no way out, and so takes as many as fit. */
-    public static final int HELD_PAIRS_MAX = 8192;
+    /** A replay has no way out, and so takes as many as fit. */
+    public static final int HELD_PAIRS_MAX = CrowdedErasures.HELD_PAIRS_MAX;
 
     private static final int PAGES_PER_ROUND = 256;
     private static final int PAIRS_PER_WALK = 2048;

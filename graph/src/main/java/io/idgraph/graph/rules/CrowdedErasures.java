@@ -10,13 +10,12 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /** Has an erasure leave its held pairs behind as {@link Orphans}. Either form is right, so the choice may rest on stale state. */
 public final class CrowdedErasures {
-    /** A whole tenant takes no other write while it drops them. */
-    static final int HELD_PAIRS_MAX = 1 << 15;
+    /** Keeps an epoch short, and the wait of a whole tenant's other writes. */
+    public static final int HELD_PAIRS_MAX = 8192;
 
     private CrowdedErasures() {}
 
@@ -37,7 +36,7 @@ public final class CrowdedErasures {
 
     private static EventBatch mark(EventBatch batch, Predicate<EventCursor> such) {
         return batch.edited(event -> such.test(event)
-                ? new EventBatch.Edit(Flags.LEAVES_HELD_PAIRS, event.event().identifiers(), OptionalLong.empty())
+                ? new EventBatch.Edit(Flags.LEAVES_HELD_PAIRS, event.event().identifiers(), null)
                 : null);
     }
 

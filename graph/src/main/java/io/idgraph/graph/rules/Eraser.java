@@ -13,7 +13,6 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Edges;
-import io.idgraph.graph.profile.FirstClaim;
 import io.idgraph.graph.profile.Sightings;
 import io.idgraph.graph.result.Erasure;
 import io.idgraph.graph.result.HoldReason;
@@ -128,15 +127,15 @@ final class Eraser {
         }
     }
 
-    /** Whether only a block keeps the partner from being the target's alias. A blocked alias may be a placeholder. */
+    /** Whether the partner was the target's alias until a block. A blocked alias may be a placeholder. */
     private boolean isHeldAlias(End partner, Claim held) {
         return home.edition().isAtLeast(Edition.SEVENTH)
                 && partner.isAlias()
                 && home.limits().isOfAliasType(partner.array, partner.offset)
                 && partner.profile().size() == 1
                 && held.reason() == HoldReason.BLOCKED
-                && !partner.isBlockedIn(home)
-                && (held.linkedUntil() != 0 || partner.firstClaim().holder() == FirstClaim.NOBODY);
+                && held.linkedUntil() != 0
+                && !partner.isBlockedIn(home);
     }
 
     private void prepareAliasesOf(End anchor) {

@@ -13,7 +13,6 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Fingerprint;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +53,17 @@ public final class ResentValues {
                             : Fingerprint.of(home.keys(), sent).asIdentifier());
         }
         return new EventBatch.Edit(
-                isOfPerson ? Flags.OF_ERASED_PERSON : Flags.NONE,
-                identifiers,
-                link.hasId() ? OptionalLong.of(home.recentLinks().hashOf(link)) : OptionalLong.empty());
+                isOfPerson ? Flags.OF_ERASED_PERSON : Flags.NONE, identifiers, renamingOf(home, link));
+    }
+
+    /** People name an event after its subject. */
+    private static EventBatch.@Nullable Renaming renamingOf(Home home, EventCursor link) {
+        String id = link.id();
+        return id == null
+                ? null
+                : new EventBatch.Renaming(
+                        Fingerprint.ofText(home.keys(), id).toString(),
+                        home.recentLinks().hashOf(link));
     }
 
     /** A fingerprint has no type, so a weaker identifier would get the link's stamp or its aliases. */

@@ -66,13 +66,14 @@ class ErasureShortcutsTest {
     @Test
     void aResentLinkLeavesNothingToPurge() {
         var tenant = new LocalTenant();
-        Event hers = link(1, "login:ada", "email:ada@example.com", "cookie:c");
+        Event hers = event(Op.LINK, "signup of ada@example.com", 1, "login:ada", "email:ada@example.com", "cookie:c");
         tenant.apply(hers, event(Op.ERASE, "e", 2, "login:ada"));
 
         EventBatch logged = ResentValues.conceal(tenant.home, EventBatch.of(List.of(hers)));
         tenant.apply(logged);
 
         assertThat(logged.events().getFirst().identifiers()).doesNotContainAnyElementsOf(hers.identifiers());
+        assertThat(logged.events().getFirst().id()).startsWith("#erased:");
         assertThat(tenant.home.erasures().lastMention()).isZero();
         assertThat(tenant.export()).isEmpty();
     }

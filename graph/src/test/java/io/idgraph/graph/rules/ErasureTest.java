@@ -58,7 +58,7 @@ class ErasureTest {
 
     @ParameterizedTest
     @ValueSource(ints = {Flags.NONE, Flags.ONLY_NAMED})
-    void aBlockedLoginTakesItsAliasesAlong(int flags) {
+    void aBlockedLoginTakesAlongTheAliasesThatItHad(int flags) {
         tenant.home.changePolicy(PolicyChange.NONE.withAliasTypes(List.of("old")));
         tenant.apply(link(NOW - 9, "login:ada", "old:cut"), link(NOW - 9, "login:bob", "old:his"));
         tenant.apply(event(Op.BLOCK, "b", NOW - 8, "login:ada"));
@@ -66,9 +66,9 @@ class ErasureTest {
 
         tenant.apply(new Event(Op.ERASE, "e", NOW, List.of(identifier("login:ada")), flags));
 
-        assertThat(tenant.remainsOf(List.of("old:cut", "old:later"))).isEmpty();
+        assertThat(tenant.remainsOf(List.of("old:cut", "old:later"))).containsExactly("old:later");
         assertThat(tenant.together("login:bob", "old:his")).isTrue();
-        assertThat(tenant.home.counts()).isEqualTo(new Counts(3, 2, 0));
+        assertThat(tenant.home.counts()).isEqualTo(new Counts(4, 3, 0));
     }
 
     @Test

@@ -424,12 +424,11 @@ public final class Model {
         return new Outcome(Status.APPLIED, Map.of(), false, Set.of(), targets.size(), heldPartners);
     }
 
-    /** Those that only a block keeps from it. */
+    /** Those that were its own until a block. */
     private Stream<Member> heldAliasesOf(Member anchor) {
         return anchor.claims.values().stream()
                 .filter(claim -> claim.reason == HoldReason.BLOCKED)
-                .filter(claim -> claim.hasLinked
-                        || claim.otherThan(anchor).claims.values().stream().noneMatch(other -> other.kept))
+                .filter(claim -> claim.hasLinked)
                 .map(claim -> claim.otherThan(anchor))
                 .filter(alias -> alias.isAlias
                         && policy.isAlias(alias.name)
