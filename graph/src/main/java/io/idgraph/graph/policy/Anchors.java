@@ -1,6 +1,7 @@
 package io.idgraph.graph.policy;
 
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.table.Fingerprint;
 
 /**
  * A link pairs its aliases only with its <i>anchor</i>: the best owner among its other identifiers, and the first of equals.
@@ -44,7 +45,9 @@ public final class Anchors {
     private static boolean mayHaveLost(Limits limits, EventCursor event, int anchor, int leftOut) {
         for (int rest = limits.edition().isAtLeast(Edition.SEVENTH) ? leftOut : 0; rest != 0; rest &= rest - 1) {
             int rival = event.identifierOffset(Integer.numberOfTrailingZeros(rest));
-            if (Ranking.dependsOnPolicy(event.array(), event.identifierOffset(anchor), event.array(), rival)) {
+            // A leader leaves a value as it is if it matters here.
+            if (!Fingerprint.isAt(event.array(), rival)
+                    && Ranking.dependsOnPolicy(event.array(), event.identifierOffset(anchor), event.array(), rival)) {
                 return true;
             }
         }

@@ -69,7 +69,8 @@ public final class ResentValues {
     /** A fingerprint has no type, so a weaker identifier would get the link's stamp or its aliases. */
     private static boolean changesWhichIsStrongest(Home home, EventCursor link, int covered) {
         return covered != Barring.all(link)
-                && (link.asksForStamp() || (Anchors.aliasesOf(home.limits(), link) & ~covered) != 0)
-                && (Stamper.strongestOf(Ranking.of(home.policy()), link) & covered) != 0;
+                && (Anchors.withUnanchored(home.limits(), link, covered) != covered
+                        || (link.asksForStamp()
+                                && (Stamper.strongestOf(Ranking.of(home.policy()), link) & covered) != 0));
     }
 }
