@@ -15,4 +15,5 @@ does not wait, and says `false`.
 
 **Tests.** `ArchivedErasureTest`, `LostEndOfRemovalsTest`, `LeftArchiveTest`, `AcceptedLossTest` and `RestoreCommandTest`. The
 expected failure `norWhenTheExtentHasYetToGetItToo` demanded a refusal for an archive that equals a sound one. Its successor
-demands a time before the erasure. The simulator's operator again fails a drill that asks for this consent with a sound archive.
+demands a time before the erasure. The script that first showed the older extent waits
+for a new one after the erasure's answer, and now waits in vain, since it is written before that. The simulator's operator again fails a drill that asks for this consent with a sound archive.

@@ -10,6 +10,8 @@ seconds, and was then lost too. A restore lacked both, although only the last 15
 **Fix.** A replica that has had no leader for 3 seconds sends one object with what it knows to be committed. It gives up after 20
 seconds, the time for which a leader too may upload without asking a quorum whether its records are purged.
 
+At first the upload asked its replica for that time even after the replica had left the node, which a simulator seed showed as an exception.
+
 **Cost.** One more object for each replica that is cut off or outlives its majority, if it has unarchived records.
 
 **Left.** A follower does not know of the leader's last milliseconds of commits, and a backlog of over 4 MiB is not sent whole. The

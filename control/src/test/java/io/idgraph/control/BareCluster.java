@@ -3,10 +3,13 @@ package io.idgraph.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.BackupCatalog;
+import io.idgraph.control.api.BackupSetting;
 import io.idgraph.control.api.CensusResult;
 import io.idgraph.control.api.Censuses;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.OpenCensus;
 import io.idgraph.control.api.ShardLoad;
@@ -29,6 +32,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
@@ -114,6 +118,7 @@ final class BareCluster {
                 wanted ->
                         loads.stream().filter(load -> wanted.test(load.shard())).toList());
         host.start();
+        platform.loop().every(200, () -> forgoArchive(control.directory(), platform.loop()));
         platform.loop().every(200, () -> endCensus(control.directory().censuses(), platform.loop()));
         controls.put(node, control);
         hosts.put(node, host);
@@ -251,6 +256,15 @@ final class BareCluster {
         if (open != null && censuses.isTakenHere()) {
             Futures.detach(censuses.end(
                     new CensusResult(open.number(), List.of(), List.of(), false, 0), loop.millis() + 1_000));
+        }
+    }
+
+    /** As the operator's {@code backup off} after a cold restore, without which no tenant serves. */
+    private static void forgoArchive(Directory directory, Loop loop) {
+        BackupCatalog backups = directory.backups();
+        if (backups.awaitsSetting() && directory.censuses().isTakenHere()) {
+            Futures.detach(
+                    backups.turnOff(backups.setting(), BackupSetting.NONE, TimeLimit.NONE, loop.millis() + 1_000));
         }
     }
 

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A directory that is not mounted looks empty and takes writes. No call may take it for the archive. */
 class UnmountedArchiveTest extends BackupFixture {
@@ -87,9 +86,6 @@ class UnmountedArchiveTest extends BackupFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "deletes that fail while no write has failed count as refused",
-            withExceptions = AssertionError.class)
     void nodesThatRebootWithoutTheMountDoNotSayThatBackupsGoOn() {
         now(null, null);
         cluster.nodeMachines().forEach(Machine::losePower);

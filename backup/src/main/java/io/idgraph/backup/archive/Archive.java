@@ -141,8 +141,14 @@ public final class Archive {
     }
 
     private CompletableFuture<Void> remove(String name, Supplier<CompletableFuture<Void>> call) {
-        CompletableFuture<Void> deleting = store.canBeUnmounted() ? mount.checked(name, call, _ -> true) : call.get();
-        return explained(deleting.whenComplete((_, thrown) -> faults.deleted(thrown == null ? null : causeOf(thrown))));
+        // A missing mount is no refusal to delete.
+        Supplier<CompletableFuture<Void>> noted = () -> call.get().whenComplete((_, thrown) -> {
+            if (thrown != null) {
+                faults.deleted(causeOf(thrown));
+            }
+        });
+        CompletableFuture<Void> deleting = store.canBeUnmounted() ? mount.checked(name, noted, _ -> true) : noted.get();
+        return explained(deleting.thenRun(() -> faults.deleted(null)));
     }
 
     /** The IDs of the clusters that have written here, in the order in which they began. The cluster's own archive has some. */

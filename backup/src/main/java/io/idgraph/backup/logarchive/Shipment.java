@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +66,10 @@ final class Shipment {
     }
 
     /** For a replica whose shard has lost its leader. Nothing can be committed, so the next leader sends these again. */
-    CompletableFuture<?> sendWithoutLeader() {
-        return gather().thenCompose(
-                        _ -> upload(() -> shard.group().stalenessMillis() > UNCONFIRMED_MILLIS_MAX || hasPurgedRecords()
-                                ? CompletableFuture.failedFuture(ServiceException.tryOtherNode())
-                                : CompletableFuture.completedFuture(null)));
+    CompletableFuture<?> sendWithoutLeader(BooleanSupplier isStillAllowed) {
+        return gather().thenCompose(_ -> upload(() -> !isStillAllowed.getAsBoolean() || hasPurgedRecords()
+                ? CompletableFuture.failedFuture(ServiceException.tryOtherNode())
+                : CompletableFuture.completedFuture(null)));
     }
 
     private CompletableFuture<Void> gather() {

@@ -45,7 +45,8 @@ final class StalledShards {
         uploads++;
         var shipment = new Shipment(context, shard, destination, new Arrivals(context), 0);
         Futures.whenDone(
-                Futures.attempt(() -> shipment.sendWithoutLeader().thenApply(_ -> true)),
+                Futures.attempt(() ->
+                        shipment.sendWithoutLeader(() -> hasJustStalled(shard)).thenApply(_ -> true)),
                 context.loop(),
                 (_, failure) -> {
                     uploads--;

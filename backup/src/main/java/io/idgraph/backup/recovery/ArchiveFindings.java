@@ -12,6 +12,7 @@ import io.idgraph.backup.snapshot.SnapshotSearch;
 import io.idgraph.cluster.api.Editions;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.control.api.BackupCatalog;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.api.Verdict;
 import io.idgraph.platform.Loop;
@@ -58,11 +59,16 @@ record ArchiveFindings(
                                 scratch,
                                 folders,
                                 tenant,
-                                cluster -> folders.registers()
-                                        .historiesOf(cluster)
-                                        .choosing(context.directory().backups()::hasHad),
+                                cluster -> historiesOf(
+                                        cluster, folders, context.directory().backups()),
                                 context.directory().level())
                         .run(verdict != null && (verdict.isForked() || verdict.doubt() != null)));
+    }
+
+    /** Only in the folder that it writes is the cluster itself one of the histories. */
+    private static FolderHistories historiesOf(long cluster, OwnFolders folders, BackupCatalog catalog) {
+        FolderHistories histories = folders.registers().historiesOf(cluster);
+        return folders.isWriting() && cluster == folders.own() ? histories.choosing(catalog::hasHad) : histories;
     }
 
     /** The cluster may have been given this archive after its last census. */
