@@ -10,6 +10,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [fourth-edition-checks](fourth-edition-checks.md): one naive model for those rules, and their accuracy.
 - [fifth-edition](fifth-edition.md): two editions at once, during a rolling upgrade.
 - [sixth-edition](sixth-edition.md): dropping three guesses, so that the defaults hold a doubtful pair.
+- [seventh-edition](seventh-edition.md): one place each for what is news, whose claim came first, and which identifier is strongest.
 - [lookalike-events](lookalike-events.md): three faults in which one event can need two results.
 - [twins](twins.md): the faults of the rules that two histories share.
 - [auto-repair](auto-repair.md): blocking hubs and rejoining people automatically.

@@ -1,5 +1,6 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.policy.PolicyChange;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +86,19 @@ class AliasesTest {
                 new Event(Op.LINK, "new", 5_000, List.of("login:bob", "crm:old"))));
 
         comparison.compareState();
+    }
+
+    @Test
+    void norDoesOneFromAVeryFastClock() {
+        var tenant = new LocalTenant();
+        tenant.home.changePolicy(PolicyChange.NONE.withAliasTypes(List.of("crm")));
+        tenant.apply(
+                LocalTenant.link(1_000, "login:ann", "crm:old"),
+                LocalTenant.event(io.idgraph.graph.event.Op.ERASE, "erase", 2_000, "crm:old"),
+                LocalTenant.untimed(5_000, "crm:old"),
+                LocalTenant.link(5_000, "login:bob", "crm:old"));
+
+        assertThat(tenant.resolve("login:bob").size()).isEqualTo(2);
     }
 
     @Test
