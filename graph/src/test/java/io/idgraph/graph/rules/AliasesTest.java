@@ -1,10 +1,11 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.policy.PolicyChange;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Event;
@@ -19,6 +20,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Seeded logs whose events also name aliases. The scenarios have the single cases. */
 class AliasesTest {
@@ -99,6 +102,21 @@ class AliasesTest {
                 LocalTenant.link(5_000, "login:bob", "crm:old"));
 
         assertThat(tenant.resolve("login:bob").size()).isEqualTo(2);
+    }
+
+    /** Only an identifier that could have been the anchor takes the alias with it. */
+    @ParameterizedTest
+    @CsvSource({"cookie:erased, 2", "card:erased, 1"})
+    void concealingAnErasedValueChangesNoAliasesFate(String erased, int size) {
+        var tenant = new LocalTenant();
+        tenant.home.changePolicy(PolicyChange.NONE.withAliasTypes(List.of("crm")));
+        tenant.apply(LocalTenant.event(io.idgraph.graph.event.Op.ERASE, "erase", 2_000, erased));
+        String email = "email:ann@example.com";
+
+        tenant.apply(ResentValues.conceal(
+                tenant.home, EventBatch.of(List.of(LocalTenant.link(1_000, email, erased, "crm:old")))));
+
+        assertThat(tenant.resolve(email).size()).isEqualTo(size);
     }
 
     @Test
