@@ -88,12 +88,12 @@ record HandoverCheck(Home home, Slice slice, Work work, EventCursor link, int pl
         return home.recentLinks().isResentWithNewTime(link);
     }
 
-    /** Whether it has had a profile without its present owner. */
+    /** Whether it has had a profile without its present owner. That leaves a former ID, unless a browser's first person kept it. */
     private boolean cameToItsOwner() {
         int owner = owner();
         return owner != member
-                && (profile.age(member) < profile.age(owner)
-                        || profile.formerIds().of(member).length > 0);
+                && (profile.formerIds().of(member).length > 0
+                        || (standingOf(member) == Standing.BROWSER && profile.age(member) < profile.age(owner)));
     }
 
     private boolean isInProfile(int other) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges stamps only by what lookups have shown, of a few identifiers, after each event. */
 final class StampJudge {
@@ -34,6 +35,7 @@ final class StampJudge {
     /** How often each has been removed. One that comes back is another. */
     private final Map<Identifier, Integer> lives = new HashMap<>();
 
+    private final List<List<Identifier>> unlinks = new ArrayList<>();
     private long latestTs;
     private long latestLinkTs;
 
@@ -81,6 +83,9 @@ final class StampJudge {
     }
 
     void watch(Event event) {
+        if (event.op() == Op.UNLINK) {
+            unlinks.add(event.identifiers().stream().map(Identifier::canonical).toList());
+        }
         boolean isDated = Set.of(Op.LINK, Op.RELEASE, Op.UNLINK, Op.ERASE).contains(event.op());
         long ts = isDated ? event.ts() : Math.max(event.ts(), latestLinkTs);
         latestLinkTs = event.op().sees() && !event.is(Flags.UNSURE) ? Math.max(latestLinkTs, ts) : latestLinkTs;
@@ -147,12 +152,12 @@ final class StampJudge {
         }
         boolean isLate =
                 sighting.hasHadNewTime || link.is(Flags.UNSURE) || link.ts() <= past.get(past.size() - 2).latestTs;
-        boolean isContradicted =
-                isLate && !link.identifiers().stream().map(this::lifeOf).allMatch(now.people::containsKey);
-        boolean mayHaveLeft = sighting.hasHadNewTime
-                ? mayHaveReturned(named) || hasLeftAnybodySince(lead, Long.MIN_VALUE)
-                : hasLeftAnybodySince(lead, link.ts());
-        assertThat(now.people.size() > 1 && now.people.get(lead) != Standing.LOGIN && (mayHaveLeft || isContradicted))
+        boolean mayHavePassedOn = hasChangedCompanySince(lead, sighting.hasHadNewTime ? Long.MIN_VALUE : link.ts())
+                || (sighting.hasHadNewTime && mayHaveReturned(named))
+                || (isLate
+                        && hasBeenWithoutItsOwner(lead)
+                        && link.identifiers().stream().anyMatch(other -> isParted(lead, other)));
+        assertThat(now.people.size() > 1 && now.people.get(lead) != Standing.LOGIN && mayHavePassedOn)
                 .as("%s, though it has not passed on", what)
                 .isTrue();
         return hasPassedOn(sighting, lead) ? "passed on" : "may have passed on";
@@ -215,16 +220,45 @@ final class StampJudge {
                                 && !own.isAbove(other.getValue()));
     }
 
-    private boolean hasLeftAnybodySince(Life lead, long ts) {
+    /** It has lost somebody, and is with another person, or with a member that was not there then. */
+    private boolean hasChangedCompanySince(Life lead, long ts) {
         Set<Life> mates = past.getLast().profiles.get(lead).people.keySet();
         int since = IntStream.range(1, past.size())
                 .filter(moment -> past.get(moment).latestTs >= ts)
                 .findFirst()
                 .orElseThrow();
         return changesOfId(lead, since - 1).count() >= FormerHolders.PER_MEMBER_MAX
-                || past.subList(since - 1, past.size()).stream()
-                        .map(moment -> moment.profiles.get(lead))
-                        .anyMatch(seen -> seen != null && !mates.containsAll(seen.people.keySet()));
+                || companiesOf(lead, since - 1)
+                        .anyMatch(then ->
+                                !mates.containsAll(then) && (isWithAnotherPerson(lead) || !then.containsAll(mates)));
+    }
+
+    /** Whether it is among the strongest of its profile, or has been without one of them. */
+    private boolean hasBeenWithoutItsOwner(Life lead) {
+        Map<Life, Standing> people = past.getLast().profiles.get(lead).people;
+        Standing best = Collections.min(people.values());
+        List<Life> owners = people.keySet().stream()
+                .filter(each -> people.get(each) == best)
+                .toList();
+        return owners.contains(lead) || companiesOf(lead, 0).anyMatch(then -> !then.containsAll(owners));
+    }
+
+    /** A pair that has only ever been held does not count. */
+    private boolean isParted(Life lead, Identifier other) {
+        return !past.getLast().profiles.get(lead).people.containsKey(lifeOf(other))
+                && (companiesOf(lead, 0)
+                                .flatMap(Set::stream)
+                                .anyMatch(mate -> mate.identifier.equals(other.canonical()))
+                        || tenant.home.erasures().floorOf(other.packed(), 0) != null
+                        || unlinks.stream()
+                                .anyMatch(named -> named.containsAll(List.of(lead.identifier, other.canonical()))));
+    }
+
+    private Stream<Set<Life>> companiesOf(Life lead, int since) {
+        return past.subList(since, past.size()).stream()
+                .map(moment -> moment.profiles.get(lead))
+                .filter(Objects::nonNull)
+                .map(seen -> seen.people.keySet());
     }
 
     private IntStream changesOfId(Life lead, int after) {

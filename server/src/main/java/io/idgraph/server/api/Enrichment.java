@@ -11,6 +11,7 @@ import io.idgraph.graph.policy.Ranking;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Stamp;
+import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.compat.LookedUpStamps;
 import io.idgraph.server.intake.Asker;
@@ -135,7 +136,6 @@ final class Enrichment {
                             : lookedUp.checkOvertaken().thenApply(_ -> true)));
         }
 
-        /** Those that the rules of an earlier edition saved have no stamps, and are looked up. */
         private CompletableFuture<Void> take(List<Asker> links) {
             List<Asker> unstamped = new ArrayList<>(0);
             for (Asker link : links) {
@@ -146,10 +146,21 @@ final class Enrichment {
             tenants.floors().of(call).raise(tenant, outcomes.position(outcomeOf(links.getLast())));
             return unstamped.isEmpty()
                     ? completedFuture(null)
-                    : rankingFor(unstamped)
-                            .thenCompose(ranking -> lookedUp.lookUp(unstamped.stream()
-                                    .map(link -> withStrongest(link, ranking))
-                                    .toList()));
+                    : rankingFor(unstamped).thenCompose(ranking -> takeUnstamped(unstamped, ranking));
+        }
+
+        /** An erased person's link may be logged without its values. Any other is from an earlier edition, and is looked up. */
+        private CompletableFuture<Void> takeUnstamped(List<Asker> links, Ranking ranking) {
+            List<LookedUpStamps.Link> earlier = new ArrayList<>();
+            for (Asker each : links) {
+                LookedUpStamps.Link link = withStrongest(each, ranking);
+                if (outcomes.status(link.outcome()) == Status.ERASED) {
+                    give(link, new Stamp(link.strongest().place(), null, 0));
+                } else {
+                    earlier.add(link);
+                }
+            }
+            return earlier.isEmpty() ? completedFuture(null) : lookedUp.lookUp(earlier);
         }
 
         private boolean takeFirstNamed(Asker link, List<Stamp> stamps) {

@@ -8,7 +8,6 @@ import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Stamp;
-import io.idgraph.graph.result.Status;
 import io.idgraph.server.intake.Asker;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,8 +94,7 @@ public final class LookedUpStamps {
     /** A phone number or a tablet that was erased, expired or retracted before the link came may be its next holder's. */
     private boolean mayHavePassedOn(Link link) {
         Identifier identifier = link.strongest.identifier();
-        return outcomes.status(link.outcome) == Status.ERASED
-                || (outcomes.metRetraction(link.outcome) && identifier.kind() != Kind.LOGIN)
+        return (outcomes.metRetraction(link.outcome) && identifier.kind() != Kind.LOGIN)
                 || (outcomes.erasedPlaces(link.outcome) & 1 << link.strongest.place()) != 0
                 || (outcomes.hasLeftOut() && outcomes.leftOut(link.outcome).contains(identifier));
     }

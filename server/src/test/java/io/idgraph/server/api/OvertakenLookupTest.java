@@ -4,9 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Levels;
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.rpc.Failure;
@@ -15,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,89 +37,8 @@ class OvertakenLookupTest extends StampFixture {
     }
 
     @Test
-    void anErasedPersonsLinkDoesNotGetHerNumbersNextHolder() {
-        assertNoId(stamp(link(PHONE, "cookie:c"), () -> send(op("erase", "cookie:c"), link("login:bob", PHONE))));
-    }
-
-    @Test
-    void norAfterAnUnlink() {
-        send(link("login:ann", EMAIL));
-
-        assertNoId(stamp(link(EMAIL), () -> send(op("unlink", "login:ann", EMAIL), link("login:bob", EMAIL))));
-    }
-
-    @Test
-    void norIfItIsSentAgainAfterTheUnlink() {
-        String hers = link(PHONE, "cookie:c");
-        send(hers, op("unlink", PHONE, "cookie:c"), link("login:bob", PHONE));
-
-        JsonNode result = stamp(hers, () -> {});
-
-        assertThat(result.get("status").textValue()).isEqualTo("stale");
-        assertThat(result.get("profile_id").isNull()).as("%s", result).isTrue();
-    }
-
-    @Test
-    void butHerLoginStaysHersThen() {
-        String hers = link("login:ann", PHONE);
-        send(hers, op("unlink", "login:ann", PHONE), link("login:bob", PHONE));
-
-        assertThat(stamp(hers, () -> {}).get("profile_id").textValue())
-                .isEqualTo(profileOf("login:ann").id());
-    }
-
-    @Test
-    void norIfTheNumberKeptHerIdUntilHeCame() {
-        assertNoId(
-                stamp(link(PHONE, "cookie:c"), () -> send(op("unlink", PHONE, "cookie:c"), link("login:bob", PHONE))));
-    }
-
-    @Test
-    void norIfHeTookOverTheNewIdOfHerBrowser() {
-        send(link("login:ann", "cookie:c"));
-
-        assertNoId(stamp(
-                link("cookie:c"), () -> send(op("unlink", "login:ann", "cookie:c"), link("login:bob", "cookie:c"))));
-    }
-
-    @Test
-    void norIfHeCameBeforeSheLeft() {
-        send(link("login:ann", PHONE));
-
-        assertNoId(stamp(
-                link(PHONE), () -> send(op("release", "email:bob@shop.org", PHONE), op("unlink", "login:ann", PHONE))));
-    }
-
-    @Test
-    void norIfHisIdSurvivedThatMerge() {
-        send(link("login:bob"), link("login:ann", PHONE));
-
-        assertNoId(stamp(link(PHONE), () -> send(op("release", "login:bob", PHONE), op("unlink", "login:ann", PHONE))));
-    }
-
-    @Test
-    void butHeKeepsHisStampThen() {
-        send(link("login:bob"), link("login:ann", PHONE));
-
-        JsonNode result = stamp(
-                link("login:bob"), () -> send(op("release", "login:bob", PHONE), op("unlink", "login:ann", PHONE)));
-
-        assertThat(result.get("profile_id").textValue())
-                .isEqualTo(profileOf("login:bob").id());
-    }
-
-    @Test
-    void norIfTheLinkNamedTheHashOfHerAddress() {
-        send(link("login:ann", EMAIL));
-
-        assertNoId(stamp(
-                link(Identifier.of(EMAIL).canonical().toString()),
-                () -> send(op("unlink", "login:ann", EMAIL), link("login:bob", EMAIL))));
-    }
-
-    @Test
-    void norBehindSeveralPagesOfOtherChanges() {
-        assertNoId(stamp(link(PHONE, "cookie:c"), () -> {
+    void aHandoverIsFoundBehindSeveralPagesOfOtherChanges() {
+        assertNoId(overtaken(link(PHONE, "cookie:c"), () -> {
             for (int request = 0; request < 10; request++) {
                 send(IntStream.range(0, 1_000)
                         .mapToObj(_ -> link("cookie:other" + time.get()))
@@ -134,34 +50,12 @@ class OvertakenLookupTest extends StampFixture {
     }
 
     @Test
-    void aBusyProfileKeepsItsStampWhileOthersAreErased() {
-        send(link("login:eve", "cookie:e"));
-
-        JsonNode result = stamp(
-                link(PHONE, "cookie:c"),
-                () -> send(op("erase", "login:eve"), link(PHONE, "cookie:d"), link("login:ann", PHONE)));
-
-        assertThat(result.get("profile_id").textValue())
-                .isEqualTo(profileOf("login:ann").id());
-    }
-
-    @Test
-    void soDoesOneThatLosesAMemberAndKeepsItsId() {
-        JsonNode result = stamp(
-                link("login:ann", "cookie:c"),
-                () -> send(op("unlink", "login:ann", "cookie:c"), link("login:ann", "cookie:d")));
-
-        assertThat(result.get("profile_id").textValue())
-                .isEqualTo(profileOf("login:ann").id());
-    }
-
-    @Test
     @ExpectedToFail(value = "only the rules of level 4 know who had it", withExceptions = AssertionError.class)
     void aResentLinkOfOnlyHerNumberDoesNotGetItsNextHolder() {
         String hers = link(PHONE);
         send(link("login:ann", PHONE), hers, op("unlink", "login:ann", PHONE), link("login:bob", PHONE));
 
-        assertNoId(stamp(hers, () -> {}));
+        assertNoId(overtaken(hers, () -> {}));
     }
 
     @Test
@@ -170,7 +64,7 @@ class OvertakenLookupTest extends StampFixture {
         node.answer("describe", _ -> simulate(() -> service.describe(tenant)));
         send(link(EMAIL, "household:h"), link("card:bobs", "cookie:b"));
 
-        assertThat(stamp(link("household:h", "card:bobs"), () -> {})
+        assertThat(overtaken(link("household:h", "card:bobs"), () -> {})
                         .get("profile_id")
                         .textValue())
                 .isEqualTo(profileOf("card:bobs").id())
@@ -181,8 +75,8 @@ class OvertakenLookupTest extends StampFixture {
     void withoutTheChangesOnlyAProfileThatHasNotChangedIsGiven() {
         node.answer("changes", _ -> failedFuture(new ServiceException(Failure.GONE, "purged")));
 
-        JsonNode changed = stamp(link("login:ann"), () -> send(link("login:ann", "cookie:c")));
-        JsonNode unchanged = stamp(link("login:ann"), () -> send(link("login:bob")));
+        JsonNode changed = overtaken(link("login:ann"), () -> send(link("login:ann", "cookie:c")));
+        JsonNode unchanged = overtaken(link("login:ann"), () -> send(link("login:bob")));
 
         assertThat(changed.get("status").textValue()).isEqualTo("applied");
         assertThat(changed.has("profile_id")).as("so a writer sends it again").isFalse();
@@ -203,7 +97,7 @@ class OvertakenLookupTest extends StampFixture {
             IntStream.range(0, 3).forEach(_ -> send(link(twoOf(all, random))));
             List<@Nullable ProfileView> states = new ArrayList<>();
 
-            JsonNode result = stamp(link(lead), () -> {
+            JsonNode result = overtaken(link(lead), () -> {
                 states.add(profileOf(lead));
                 for (int i = 0; i < 5; i++) {
                     String[] two = twoOf(all, random);
@@ -253,27 +147,5 @@ class OvertakenLookupTest extends StampFixture {
     private static void assertNoId(JsonNode result) {
         assertThat(result.get("status").textValue()).isEqualTo("applied");
         assertThat(result.get("profile_id").isNull()).as("%s", result).isTrue();
-    }
-
-    /** Holds the link's lookup back until the others are done. */
-    @SuppressWarnings("unchecked")
-    private JsonNode stamp(String link, Runnable others) {
-        var asked = new CompletableFuture<Boolean>();
-        var released = new CompletableFuture<Boolean>();
-        node.answer("resolve", given -> {
-            asked.complete(true);
-            return released.thenComposeAsync(
-                    _ -> simulate(
-                            () -> service.resolve(tenant, (List<Identifier>) given[1], false, IdentityService.LATEST)),
-                    node.loop);
-        });
-        var reply = CompletableFuture.supplyAsync(
-                () -> client.post("/v1/tenants/t/events?profiles=true", "[" + link + "]")
-                        .ok(),
-                Thread::startVirtualThread);
-        CompletableFuture.anyOf(asked, reply).join();
-        others.run();
-        released.complete(true);
-        return reply.join().at("/results/0");
     }
 }

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
@@ -73,5 +74,27 @@ abstract class StampFixture {
 
     synchronized <T> CompletableFuture<T> simulate(Supplier<CompletableFuture<T>> call) {
         return completedFuture(cluster.world.await(call.get(), 10_000));
+    }
+
+    /** Holds the link's lookup back until the others are done. */
+    @SuppressWarnings("unchecked")
+    JsonNode overtaken(String link, Runnable others) {
+        var asked = new CompletableFuture<Boolean>();
+        var released = new CompletableFuture<Boolean>();
+        node.answer("resolve", given -> {
+            asked.complete(true);
+            return released.thenComposeAsync(
+                    _ -> simulate(
+                            () -> service.resolve(tenant, (List<Identifier>) given[1], false, IdentityService.LATEST)),
+                    node.loop);
+        });
+        var reply = CompletableFuture.supplyAsync(
+                () -> client.post("/v1/tenants/t/events?profiles=true", "[" + link + "]")
+                        .ok(),
+                Thread::startVirtualThread);
+        CompletableFuture.anyOf(asked, reply).join();
+        others.run();
+        released.complete(true);
+        return reply.join().at("/results/0");
     }
 }
