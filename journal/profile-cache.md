@@ -58,3 +58,8 @@ slower, and beyond them it goes on.
 - Profiles were not all that a log can put on the heap. A search for the rest found [the blocklist](bugs/blocklist-exhausts-the-heap.md).
 - A giant first counted with its arrays' real slack. With 250,000 identifiers of 500 bytes, one link grew an array by 40 MB, which took
   the tenant's room for retractions at a stroke. The identifiers now count with the usual slack.
+
+## What it leaves open
+
+New nodes still do not relieve a tenant's giants, which stay at its home, count against three heaps, and are copied with one shard. Not
+counting them was the last option above. `RoomTest.newNodesHelpATenantThatFillsTheHeapWithGiants` is still expected to fail.

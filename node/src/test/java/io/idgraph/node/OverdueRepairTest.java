@@ -102,6 +102,16 @@ class OverdueRepairTest {
     }
 
     @Test
+    void asIsTheLargestThatTheDefaultPolicyAllows() {
+        String hub = KIOSK + "~".repeat(490);
+        Event[] links = IntStream.range(0, 2_100)
+                .mapToObj(i -> link(2, hub, "cookie:" + i))
+                .toArray(Event[]::new);
+
+        requireRepair(withHubAndThen(links, SCANT_BYTES, PROMISED_MILLIS / 4), Op.BLOCK, hub);
+    }
+
+    @Test
     void andOnceItHasRoomAgain() {
         TenantEntry tenant = withSmallHubAndThen(SCANT_BYTES);
 
@@ -133,18 +143,22 @@ class OverdueRepairTest {
 
     /** The links are admitted before a follower comes back with this much memory, and saved afterwards. */
     private TenantEntry withSmallHubAndThen(long bytes) {
+        return withHubAndThen(logins(30), bytes, PROMISED_MILLIS);
+    }
+
+    private TenantEntry withHubAndThen(Event[] links, long bytes, long waitMillis) {
         TenantEntry tenant = cluster.put("t", 1);
         String leader = cluster.lastingLeaderOfHome(tenant);
         follower = leader.equals("n2") ? "n1" : "n2";
         cluster.starve(node -> !node.equals(leader), group -> group == tenant.home());
-        var saved = cluster.service(leader).write(tenant, "", EventBatch.of(List.of(logins(30))));
+        var saved = cluster.service(leader).write(tenant, "", EventBatch.of(List.of(links)));
         cluster.world.runFor(20);
         restartFollowerWith(bytes);
         cluster.world.runFor(400);
         cluster.starve(_ -> false, _ -> false);
         assertThat(cluster.world.await(saved, TestCluster.CALL_MILLIS).status(0))
                 .isEqualTo(Status.APPLIED);
-        cluster.world.runFor(PROMISED_MILLIS);
+        cluster.world.runFor(waitMillis);
         return tenant;
     }
 

@@ -32,6 +32,9 @@ public final class BlockCostEstimator {
     /** Blocks that take less of the room than this may go ahead on a guess, and without asking other nodes. */
     private static final int LARGE_ONE_IN = 16;
 
+    /** So may those of repair up to this size, which any hub under the default policy keeps to. */
+    private static final long SMALL_REPAIR_BYTES = 8 << 20;
+
     /** By then every node's survey counts what a block has added. */
     private static final long SURVEYED_MILLIS = 500;
 
@@ -40,6 +43,7 @@ public final class BlockCostEstimator {
     private final int shard;
     private final HomeReplica home;
     private final Write write;
+    private final boolean isRepair;
     private final WriteQueue.NodeBudget budget;
     private final LongSupplier room;
     private final Function<List<Identifier>, CompletableFuture<Resolution>> lookUp;
@@ -55,6 +59,7 @@ public final class BlockCostEstimator {
             int shard,
             HomeReplica home,
             Write write,
+            boolean isRepair,
             WriteQueue.NodeBudget budget,
             LongSupplier room,
             Function<List<Identifier>, CompletableFuture<Resolution>> lookUp) {
@@ -63,6 +68,7 @@ public final class BlockCostEstimator {
         this.shard = shard;
         this.home = home;
         this.write = write;
+        this.isRepair = isRepair;
         this.budget = budget;
         this.room = room;
         this.lookUp = lookUp;
@@ -88,7 +94,8 @@ public final class BlockCostEstimator {
         if (guessed > Math.max(0, free - known) / LARGE_ONE_IN) {
             return weighSome().thenCompose(_ -> Futures.sleep(loop, 0)).thenCompose(_ -> admit());
         }
-        if (known + guessed <= Math.max(0, free) / LARGE_ONE_IN) {
+        boolean isSmallRepair = isRepair && known + guessed <= Math.min(free, SMALL_REPAIR_BYTES);
+        if (isSmallRepair || known + guessed <= Math.max(0, free) / LARGE_ONE_IN) {
             capacity.holds().holdHere(known + guessed, write.result());
             return CompletableFuture.completedFuture(null);
         }
