@@ -54,6 +54,7 @@ public final class Tenant {
     private final Expiries expiries = new Expiries();
     private final History history = new History();
     private final Set<String> ofSource = new TreeSet<>();
+    private final HiddenIds hiddenIds = new HiddenIds();
     private final SequencedSet<String> profileIds = new LinkedHashSet<>();
     private @Nullable TenantInfo lastInfo;
     private long position;
@@ -113,6 +114,7 @@ public final class Tenant {
                 .toList();
         copy.position = last;
         eventsSaved().forEach(event -> copy.ofSource.addAll(event.identifiers()));
+        copy.hiddenIds.note(eventsSaved());
         copy.acknowledged = kept.size();
         copy.history.addLog(kept);
         copy.history.add(
@@ -164,6 +166,7 @@ public final class Tenant {
     }
 
     CompletableFuture<Boolean> write(SimulatedNode via, List<Event> events, boolean isCollected) {
+        hiddenIds.note(events);
         var batch = Translation.batch(events, via.machine().wallMillis(), plan.spelling());
         return call(
                 via,
@@ -298,6 +301,7 @@ public final class Tenant {
             List<LogEntry> entries = page.stream()
                     .map(Translation::logEntry)
                     .map(this::withRestated)
+                    .map(logged -> hiddenIds.revealed(logged, seed))
                     .toList();
             if (copy.logEnd() == after) {
                 copy.addLog(entries);
