@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,7 +17,7 @@ import java.util.stream.Stream;
  */
 final class FreedClaims {
     /** A pair that is still held, as the cluster spells it. */
-    private record Claim(List<String> pair, long position, boolean isBesideARepeat) {
+    record Claim(List<String> pair, long position, boolean isBesideARepeat) {
         Event doubt() {
             String id = "revert-" + position;
             return isBesideARepeat
@@ -26,8 +25,6 @@ final class FreedClaims {
                     : new Event("retry", Revert.idWith(id, List.of("doubted")), null, pair);
         }
     }
-
-    private static final List<String> CONTACTS = List.of("email", "phone");
 
     private final Revert plan;
     private final PairNames names;
@@ -55,59 +52,8 @@ final class FreedClaims {
         return freed;
     }
 
-    /**
-     * For a plan that frees claims, the retries that repair would not make, in the order in which the pairs came. It leaves an
-     * alias's pairs alone, and cannot know that a login's email or phone was doubted only for a wrong one.
-     */
     List<Event> retries(Reversal.Graph graph) {
-        if (!plan.freesClaims()) {
-            return List.of();
-        }
-        Map<String, List<Revert.Wrong>> wrongByEnd = new HashMap<>();
-        plan.wrongPairs().stream()
-                .filter(Revert.Wrong::isLinked)
-                .forEach(wrong -> wrong.pair()
-                        .forEach(end -> wrongByEnd
-                                .computeIfAbsent(end, unused -> new ArrayList<>())
-                                .add(wrong)));
-        Map<String, String> ids = Reversal.profileIdsOf(claims.values().stream().map(Claim::pair), graph);
-        Set<String> mayGainAContact = new HashSet<>();
-        List<Event> retries = new ArrayList<>();
-        for (Claim claim : claims.values()) {
-            List<String> pair = claim.pair();
-            boolean isFreed = pair.stream()
-                    .anyMatch(end -> wrongByEnd.getOrDefault(end, List.of()).stream()
-                            .anyMatch(
-                                    wrong -> wrong.since() < claim.position() && mayHaveHeld(wrong.pair(), pair, end)));
-            boolean isOfLogin = isOfLoginAndContact(pair);
-            if (isFreed
-                    && !claim.isBesideARepeat()
-                    && ids.keySet().containsAll(pair)
-                    && !(isOfLogin && touches(pair, mayGainAContact, ids))) {
-                retries.add(
-                        new Event("retry", Revert.idWith("revert-" + claim.position(), List.of("freed")), null, pair));
-            }
-            // The rules count a login's own pairs, but not what a card would have brought her before them.
-            if (!isOfLogin && pair.stream().anyMatch(FreedClaims::isOfOwnType)) {
-                pair.stream().map(ids::get).filter(Objects::nonNull).forEach(mayGainAContact::add);
-            }
-        }
-        return retries;
-    }
-
-    private static boolean mayHaveHeld(List<String> wrong, List<String> claim, String sharedEnd) {
-        return PairNames.haveType(List.of(sharedEnd), "login")
-                ? CONTACTS.stream().anyMatch(type -> PairNames.haveType(wrong, type) && PairNames.haveType(claim, type))
-                : isOfOwnType(sharedEnd);
-    }
-
-    private static boolean isOfLoginAndContact(List<String> pair) {
-        return PairNames.haveType(pair, "login") && CONTACTS.stream().anyMatch(type -> PairNames.haveType(pair, type));
-    }
-
-    private static boolean isOfOwnType(String identifier) {
-        return Stream.of("login", "email", "phone", "device", "cookie")
-                .noneMatch(type -> PairNames.haveType(List.of(identifier), type));
+        return plan.freesClaims() ? new FreedRetries(plan, graph).of(claims.values()) : List.of();
     }
 
     /** The pair then needs confirming, also if it had been confirmed. It neither links nor cuts. */
@@ -128,7 +74,7 @@ final class FreedClaims {
         });
     }
 
-    private static boolean touches(List<String> pair, Set<String> profiles, Map<String, String> ids) {
+    static boolean touches(List<String> pair, Set<String> profiles, Map<String, String> ids) {
         return pair.stream().filter(ids::containsKey).map(ids::get).anyMatch(profiles::contains);
     }
 

@@ -31,6 +31,9 @@ public final class Reversal {
     public interface Graph extends Revert.EffectiveLog {
         long position();
 
+        /** As {@link Tenant#log}. */
+        List<LogEntry> wholeLog(long after, int limit);
+
         /** In as few requests as it can. */
         List<Result> send(List<Event> events);
 

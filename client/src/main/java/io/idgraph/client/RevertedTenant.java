@@ -24,6 +24,11 @@ record RevertedTenant(Tenant tenant) implements Reversal.Graph {
     }
 
     @Override
+    public List<LogEntry> wholeLog(long after, int limit) {
+        return tenant.log(after, limit);
+    }
+
+    @Override
     public long position() {
         return tenant.info().position();
     }

@@ -1,5 +1,7 @@
 package io.idgraph.node;
 
+import io.idgraph.graph.policy.WeakJoins;
+import io.idgraph.graph.policy.Edition;
 import static io.idgraph.node.RevertedGraph.BAD;
 import static io.idgraph.node.RevertedGraph.GOOD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -260,6 +262,72 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
+    void butNotPastAClaimThatChangedNothingAtTheTime() {
+        graph.useAliasType("legacy");
+        long from = graph.link(BAD, BROWSER, "legacy:7");
+        graph.link(GOOD, ADA, BROWSER);
+        graph.link(GOOD, ADA, "legacy:7");
+        graph.link(GOOD, BOB, "legacy:7");
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(BOB, "legacy:7")).isFalse();
+    }
+
+    @Test
+    void norAGiftPastAnEmailThatHerCardHadNamed() {
+        long from = graph.link(BAD, ADA, HERS);
+        graph.link(GOOD, ADA, "card:1");
+        graph.link(GOOD, HERS, "card:1");
+        graph.link(GOOD, ADA, EVE);
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, EVE)).isFalse();
+    }
+
+    @Test
+    void norAPhonePastOneThatCameWithHerEmail() {
+        withoutIntroductions();
+        long from = graph.link(BAD, ADA, PHONE);
+        graph.link(GOOD, HERS, PHONE);
+        graph.link(GOOD, ADA, HERS);
+        graph.link(GOOD, ADA, "phone:+14158672002");
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, "phone:+14158672002")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the alias might be a card that brings her another", withExceptions = AssertionError.class)
+    void herEmailIsFreedBesideHerAlias() {
+        withoutIntroductions();
+        graph.useAliasType("legacy");
+        long from = graph.link(BAD, BROWSER, "legacy:7");
+        graph.link(BAD, ADA, EVE);
+        graph.link(GOOD, ADA, "legacy:7");
+        graph.link(GOOD, ADA, HERS);
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "retracting a cut pair splits nothing, so repair tries nothing", withExceptions = AssertionError.class)
+    void aGuestsPairIsFreedThoughTheWrongLoginIsBlocked() {
+        withoutIntroductions();
+        long from = graph.link(BAD, BOB, PHONE);
+        graph.link(GOOD, HERS, PHONE);
+        graph.decide(GOOD, Op.BLOCK, BOB);
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(HERS, PHONE)).isTrue();
+    }
+
+    @Test
     void aTicketThatIsNumberedLikeARevertIsAnOperators() {
         graph.link(GOOD, ADA, BROWSER);
         long from = graph.link(BAD, BOB, "cookie:c2");
@@ -376,5 +444,10 @@ class RevertRetriesTest extends RevertStory {
         revertFrom(from);
 
         assertThat(graph.together(ADA, HERS)).isTrue();
+    }
+
+    private void withoutIntroductions() {
+        graph.close();
+        graph = new RevertedGraph(Edition.CURRENT, WeakJoins.NONE);
     }
 }

@@ -64,6 +64,7 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     private final Slice slice = new Slice(keys, memory);
     private final Home home;
     private final List<io.idgraph.client.LogEntry> log = new ArrayList<>();
+    private final List<io.idgraph.client.LogEntry> sent = new ArrayList<>();
     private long now = 1_767_225_600_000L;
 
     /** With introductions, which give a revert the most to undo. */
@@ -197,6 +198,15 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
                 .toList();
     }
 
+    /** Only what the test itself has sent. */
+    @Override
+    public List<io.idgraph.client.LogEntry> wholeLog(long after, int limit) {
+        return sent.stream()
+                .filter(entry -> entry.position() > after)
+                .limit(limit)
+                .toList();
+    }
+
     @Override
     public long position() {
         return home.position();
@@ -249,10 +259,11 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
         slice.close();
     }
 
-    private Result sendOne(io.idgraph.client.Event sent) {
-        Op op = Op.valueOf(sent.op().toUpperCase(Locale.ROOT));
-        long ts = Objects.requireNonNullElse(sent.ts(), ++now);
-        var event = new Event(op, sent.id(), ts, identifiers(sent.identifiers().toArray(String[]::new)));
+    private Result sendOne(io.idgraph.client.Event given) {
+        Op op = Op.valueOf(given.op().toUpperCase(Locale.ROOT));
+        long ts = Objects.requireNonNullElse(given.ts(), ++now);
+        var event =
+                new Event(op, given.id(), ts, identifiers(given.identifiers().toArray(String[]::new)));
         Decided decided = apply(EventBatch.of(List.of(event), new Origin(Origin.CLUSTER_ADMIN, now)));
         var status = Result.Status.valueOf(decided.outcomes().status(0).name());
         var result = new Result(status, position(), null, null, List.of(), List.of(), false);
@@ -263,6 +274,7 @@ final class RevertedGraph implements Reversal.Graph, AutoCloseable {
     private long saveAndRepair(int key, Event event) {
         apply(EventBatch.of(List.of(event), new Origin(key, now)));
         long position = position();
+        sent.add(asClientSees(new LogEntry.OfEvent(position, event, new Origin(key, now), List.of())));
         repair();
         return position;
     }
