@@ -32,6 +32,7 @@ class Seen:
     query: dict[str, str]
     body: bytes
     method: str
+    port: int = field(compare=False)
 
     @property
     def events(self) -> list[Any]:
@@ -88,7 +89,7 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         path, _, query = self.path.partition("?")
         sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        seen = Seen(path, dict(parse_qsl(query)), sent, self.command)
+        seen = Seen(path, dict(parse_qsl(query)), sent, self.command, self.client_address[1])
         reply: Reply | None = Reply(self.server.fixed.get(path))
         if path not in self.server.fixed:
             self.server.seen.append(seen)

@@ -282,8 +282,38 @@ def test_an_answer_that_a_proxy_has_ended_early_is_asked_for_again(stubs: Stubs)
 
 
 def test_a_call_does_not_start_over_after_a_deletion_that_followed_it(stubs: Stubs) -> None:
-    deleted = {"error": "tenant_deleted", "tenant": "shop", "deletion": 9, "after_sent_at": True}
+    deleted = {"error": "tenant_deleted", "tenant": "shop", "deletion": 9, "deleted_at": NOW + 1}
     stub = stubs(first(Reply(deleted, 410)))
     stub.fixed["/v1/key"] = {"now": NOW, "last_deletion": 5}
     with pytest.raises(IdgraphError, match="tenant_deleted"):
         Client(stub.url, "key").call("DELETE", "/v1/tenants/shop")
+
+
+def test_nor_does_a_long_batch_which_is_dated_ahead(stubs: Stubs) -> None:
+    deleted = {"error": "tenant_deleted", "tenant": "shop", "deletion": 9, "deleted_at": NOW + 1}
+    stub = stubs(first(Reply(deleted, 410)))
+    stub.fixed["/v1/key"] = {"now": NOW, "last_deletion": 5}
+    with pytest.raises(IdgraphError, match="tenant_deleted"):
+        Client(stub.url, "key").tenant("shop").send([Event.link(f"cookie:{n:0>99}", ts=1) for n in range(1000)])
+
+
+def test_a_client_that_was_asking_all_along_means_the_tenant_from_before_the_outage(stubs: Stubs, clock: Clock) -> None:
+    began = clock.now()
+
+    def answer(seen: Seen) -> Reply:
+        if seen.path != "/v1/key":
+            return saved(seen)
+        if began + 1 < clock.now() < began + 15:
+            return error(503, "unavailable", 1)
+        return Reply({"now": NOW, "last_deletion": 5 if clock.now() <= began + 1 else 9})
+
+    stub = stubs(answer)
+    del stub.fixed["/v1/key"]
+    client, link = Client(stub.url, "key", retry_for=10), Event.link("cookie:c", ts=1)
+    client.tenant("other").send([link])
+    clock.sleep(1.5)
+    with pytest.raises(IdgraphError):
+        client.tenant("other").send([link])
+
+    client.tenant("shop").send([link])
+    assert stub.seen[-1].query["last_deletion"] == "5"

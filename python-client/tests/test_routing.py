@@ -6,10 +6,11 @@ from pathlib import Path
 import pytest
 from cluster import idgraph
 from conftest import Stubs
-from stub import NOW, Reply, Stub, error, saved
+from stub import NOW, Reply, Seen, Stub, error, saved
 
 from idgraph import Client, Event, IdgraphError, Tenant
 from idgraph._routes import Endpoint, Routes, slot_of
+from idgraph._transport import Request, Transport
 
 pytestmark = pytest.mark.usefixtures("clock")
 LINK = Event.link("cookie:c1", ts=NOW)
@@ -78,3 +79,30 @@ def test_a_spread_tenants_lookup_goes_by_its_slot() -> None:
     routes = Routes(endpoints, [[0, 1], [1, 0]], {"bank": 0}, {"bank": [(0, 0), (0xBA78, 1), (0xBA79, 0)]})
     assert routes.replicas("bank", "login:abc") == ["b", "a"]
     assert routes.replicas("bank", "login:other") == routes.replicas("bank") == ["a", "b"]
+
+
+def test_a_retry_takes_a_new_connection_in_case_a_balancer_has_another_node(stubs: Stubs) -> None:
+    def balance(seen: Seen) -> Reply:
+        is_cut_off = seen.port == balancer.seen[0].port
+        reply = error(503, "unavailable") if is_cut_off else saved(seen)
+        reply.headers["Connection"] = "keep-alive"
+        return reply
+
+    balancer = stubs(balance)
+    Client(balancer.url, "key", route=False).tenant("shop").send([LINK])
+    assert len(balancer.seen) == 2
+
+
+@pytest.mark.xfail(reason="the question for the time waits as long as a write", strict=True, raises=AssertionError)
+def test_a_write_leaves_a_node_that_does_not_tell_its_time_soon(stubs: Stubs, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("idgraph._caller.FIRST_LOOKUP_SECONDS", 0.5)
+    patience: dict[str, float] = {}
+    send = Transport.send
+
+    def note(transport: Transport, node: str, request: Request[object], seconds: float) -> object:
+        patience.setdefault(request.path, seconds)
+        return send(transport, node, request, 600)
+
+    monkeypatch.setattr(Transport, "send", note)
+    Client(stubs(saved).url, "key", route=False).tenant("shop").send([LINK])
+    assert patience["/v1/key"] < patience["/v1/tenants/shop/events"] / 2

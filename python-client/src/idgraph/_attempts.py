@@ -3,6 +3,7 @@
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from math import inf
 from typing import Self
 from uuid import uuid4
 
@@ -24,6 +25,7 @@ class Attempts:
     made: int = 0
     doubt: IdgraphError | None = None
     request_id: str | None = None
+    began_at: float = inf
 
     @classmethod
     def shared(cls, parts: Sequence[Self]) -> Self:
@@ -39,9 +41,10 @@ class Attempts:
         if self.made == 0 and self.last_deletion is None and deletion_heard is not None:
             self.last_deletion, self.made = deletion_heard, 1
 
-    def next(self, request: Request[T], deletion_heard: int | None) -> Request[T]:
-        """The request for an attempt that begins now."""
+    def next(self, request: Request[T], deletion_heard: int | None, now: int | None) -> Request[T]:
+        """The request for an attempt that begins now, which is by the cluster's clock."""
         self.made += 1
+        self.began_at = inf if now is None else now
         if self.last_deletion is None:
             self.last_deletion = deletion_heard
         creates_key = request.method == "POST" and request.body.startswith(b"{") and _KEYS.fullmatch(request.path)
@@ -60,7 +63,7 @@ class Attempts:
         If that came before it was sent, no copy of it can have acted, not even a proxy's. So the next is a first one.
         """
         deletion = error.deletion
-        if self.made != 1 or deletion is None or deletion.came_later:
+        if self.made != 1 or deletion is None or deletion.millis > self.began_at:
             return False
         if self.last_deletion is None or deletion.number <= self.last_deletion:
             return False

@@ -202,19 +202,18 @@ class Caller:
                     raise
                 self._told[node] = None, monotonic()
         then, heard = self._told[node]
-        sent_at = None if then is None else then + int(1000 * (monotonic() - heard + _transfer(call.request, seconds)))
-        return self._send_dated(node, call, sent_at, max(0.001, end - monotonic()))
+        now = None if then is None else then + int(1000 * (monotonic() - heard))
+        return self._send_dated(node, call, now, max(0.001, end - monotonic()))
 
     def _attempt_dated(self, nodes: Sequence[str], call: Call[T], seconds: float) -> Answer[T]:
         """An attempt can lie in a paused node's socket, so it names the cluster's time and expires."""
         sleep_until(self._abandoned_until)
         node, now = self._cluster_time(nodes, seconds)
         transfer = _transfer(call.request, seconds)
-        sent_at = None if now is None else now + int(1000 * transfer)
         before = call.in_doubt_until
         call.in_doubt_until = max(before, monotonic() + transfer + EXPIRY_SECONDS)
         try:
-            return replace(self._send_dated(node, call, sent_at, seconds), expiry=call.in_doubt_until)
+            return replace(self._send_dated(node, call, now, seconds), expiry=call.in_doubt_until)
         except IdgraphError as error:
             if not leaves_doubt(error):
                 call.in_doubt_until = before
@@ -222,9 +221,10 @@ class Caller:
                 sleep_until(call.in_doubt_until)
             raise
 
-    def _send_dated(self, node: str, call: Call[T], sent_at: int | None, seconds: float) -> Answer[T]:
+    def _send_dated(self, node: str, call: Call[T], now: int | None, seconds: float) -> Answer[T]:
+        sent_at = None if now is None else now + int(1000 * _transfer(call.request, seconds))
         heard = self._last_deletion_heard
-        request = call.attempts.next(call.request, call.heard_at_start if heard is None else heard)
+        request = call.attempts.next(call.request, call.heard_at_start if heard is None else heard, now)
         try:
             return self.router.send(node, replace(request, query={**request.query, "sent_at": sent_at}), seconds)
         except IdgraphError as error:
@@ -244,6 +244,10 @@ class Caller:
         return nodes[0], None
 
     def _ask_time(self, node: str, seconds: float) -> int | None:
+        if monotonic() < self._deletion_current_until:
+            # A client that keeps asking is not idle, though it may hear nothing.
+            until = monotonic() + seconds + BACKOFF_SECONDS_MAX + DELETION_CURRENT_SECONDS
+            self._deletion_current_until = max(self._deletion_current_until, until)
         told = self.router.send(node, _CLOCK, seconds).value
         self._last_deletion_heard = told.last_deletion
         self._deletion_current_until = monotonic() + DELETION_CURRENT_SECONDS

@@ -10,11 +10,11 @@ NO_ANSWER = 0
 
 @dataclass(frozen=True, slots=True)
 class Deletion:
-    """The deletion that keeps an attempt from a name, and whether it came after that attempt was sent."""
+    """The deletion that keeps an attempt from a name, and its time, or 0 if that is not told."""
 
     tenant: str
     number: int
-    came_later: bool = False
+    millis: int = 0
 
 
 @dataclass(eq=False)

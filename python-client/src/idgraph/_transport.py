@@ -12,7 +12,7 @@ from urllib.parse import quote, urlsplit
 
 import msgspec
 
-from ._errors import NO_ANSWER, Deletion, IdgraphError
+from ._errors import NO_ANSWER, Deletion, IdgraphError, blames_node
 
 T = TypeVar("T")
 Query = Mapping[str, str | int | None]
@@ -53,7 +53,7 @@ class _Rejection(msgspec.Struct):
     as_of: int = 0
     tenant: str = ""
     deletion: int = 0
-    after_sent_at: bool = False
+    deleted_at: int = 0
 
 
 class Transport:
@@ -83,7 +83,11 @@ class Transport:
         header = response.headers.get("Retry-After", "")
         retry_after = float(header) if header.isdecimal() else 0
         if response.status // 100 != 2:
-            raise _rejection(response.status, body, retry_after)
+            rejection = _rejection(response.status, body, retry_after)
+            # Behind a balancer, a new connection may lead to another node.
+            if blames_node(rejection):
+                _close_all(idle)
+            raise rejection
         try:
             return Answer(request.decode(body), retry_after)
         except (msgspec.DecodeError, UnicodeDecodeError) as cause:
@@ -141,5 +145,5 @@ def _rejection(status: int, body: bytes, retry_after: float) -> IdgraphError:
         rejection = _Rejection("foreign", rejection.message or f"HTTP status {status}")
     error = IdgraphError(status, rejection.error, rejection.message, retry_after, rejection.as_of)
     if rejection.deletion:
-        error.deletion = Deletion(rejection.tenant, rejection.deletion, rejection.after_sent_at)
+        error.deletion = Deletion(rejection.tenant, rejection.deletion, rejection.deleted_at)
     return error

@@ -2,6 +2,7 @@ package io.idgraph.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempts {
     private @Nullable Long lastDeletion;
     private int made;
+    private long beganAt = Long.MAX_VALUE;
     private @Nullable IdgraphException doubt;
     private @Nullable String requestId;
     private @Nullable Duration retryAfter;
@@ -47,9 +49,10 @@ final class Attempts {
         }
     }
 
-    /** The request for an attempt that begins now. */
-    Request next(Request request, @Nullable Long deletionHeard) {
+    /** The request for an attempt that begins now, which is by the cluster's clock. */
+    Request next(Request request, @Nullable Long deletionHeard, OptionalLong now) {
         made++;
+        beganAt = now.orElse(Long.MAX_VALUE);
         if (lastDeletion == null) {
             lastDeletion = deletionHeard;
         }
@@ -68,7 +71,7 @@ final class Attempts {
         IdgraphException.Deletion deletion = failure.deletion();
         if (made != 1
                 || deletion == null
-                || deletion.cameLater()
+                || deletion.millis() > beganAt
                 || lastDeletion == null
                 || deletion.number() <= lastDeletion) {
             return false;

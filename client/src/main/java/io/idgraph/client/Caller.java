@@ -63,9 +63,9 @@ final class Caller {
         }
 
         /** A node that has yet to hear of the finalized upgrade tells no number, but takes one. */
-        Request next(Request request) {
+        Request next(Request request, OptionalLong now) {
             Long heard = lastDeletionHeard.number();
-            return attempts.next(request, heard == null ? heardAtStart : heard);
+            return attempts.next(request, heard == null ? heardAtStart : heard, now);
         }
     }
 
@@ -274,8 +274,9 @@ final class Caller {
             }
             clocks.told(node, told.body() == null ? OptionalLong.empty() : NodeTime.millisIn(told.body()));
         }
-        Request request = progress.next(call.requestUntil(end).takingLonger(upload));
-        return send(node, dated(request, clocks.nowAt(node), transferOf(request, end)), call, end);
+        OptionalLong now = clocks.nowAt(node);
+        Request request = progress.next(call.requestUntil(end).takingLonger(upload), now);
+        return send(node, dated(request, now, transferOf(request, end)), call, end);
     }
 
     /** A long body is dated for when it will have arrived, or on a slow line it would always be too late. */
@@ -306,7 +307,7 @@ final class Caller {
                     .orElse(time);
         }
         Duration transfer = transferOf(call.request(), end);
-        Request undated = progress.next(call.requestUntil(end).takingLonger(upload));
+        Request undated = progress.next(call.requestUntil(end).takingLonger(upload), time.millis());
         Request request = dated(undated, time.millis(), transfer);
         Deadline expiry = Deadline.in(EXPIRY).plus(transfer);
         lastExpiry.accumulateAndGet(expiry, Deadline::orLater);

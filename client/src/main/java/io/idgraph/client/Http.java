@@ -311,7 +311,7 @@ final class Http {
                 ? new IdgraphException.Deletion(
                         error.path("tenant").asText(),
                         error.path("deletion").asLong(),
-                        error.path("after_sent_at").asBoolean())
+                        error.path("deleted_at").asLong())
                 : null;
     }
 }

@@ -28,8 +28,8 @@ public final class IdgraphException extends RuntimeException {
     private final transient @Nullable Deletion deletion;
     private boolean lacksRoom;
 
-    /** The deletion that keeps an attempt from a name, and whether it came after that attempt was sent. */
-    record Deletion(String tenant, long number, boolean cameLater) {}
+    /** The deletion that keeps an attempt from a name, and its time, or 0 if that is not told. */
+    record Deletion(String tenant, long number, long millis) {}
 
     IdgraphException(int status, String code, String message, @Nullable Throwable cause) {
         this(status, code, message, cause, NO_POSITION, null);

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class MultiTenantWriterTest {
@@ -218,6 +220,30 @@ class MultiTenantWriterTest {
         assertThat(writer.add("well", Event.link(1, "cookie:c")).join().isSaved())
                 .isTrue();
         assertThatThrownBy(refused::get).hasMessageContaining(cause);
+    }
+
+    @Test
+    @ExpectedToFail(value = "batches shrink only for quotas", withExceptions = CompletionException.class)
+    void eventsThatFitOnlyFewAtATimeAreSentSo() {
+        var tooMany = new Reply(
+                429,
+                "{\"error\":\"overloaded\",\"message\":\"no room for so many pairs; send fewer at a time\"}",
+                "0",
+                false);
+        var allAdded = new CountDownLatch(1);
+        node.behaviour = call -> {
+            allAdded.await();
+            return call.body().lines().count() > 1 ? tooMany : save(call, tenant -> false);
+        };
+        MultiTenantWriter writer =
+                node.client().retryFor(Duration.ofSeconds(2)).build().writer();
+
+        List<CompletableFuture<Result>> results = LongStream.rangeClosed(1, 4)
+                .mapToObj(ts -> writer.add("tight", Event.link(ts, "cookie:c")))
+                .toList();
+        allAdded.countDown();
+
+        assertThat(results.get(3).join().isSaved()).isTrue();
     }
 
     @Test

@@ -19,7 +19,8 @@ class PinnedTenantTest {
     @AutoClose
     private final FakeNode node = new FakeNode();
 
-    private final Tenant shop = node.client().build().tenant("shop");
+    private final IdgraphClient client = node.client().build();
+    private final Tenant shop = client.tenant("shop");
     private final List<Call> ofSuccessor = new CopyOnWriteArrayList<>();
     private volatile Reply description = Reply.ok("{'tenant_id':'first'}");
     private volatile boolean isRemade;
@@ -52,6 +53,17 @@ class PinnedTenantTest {
         remakeDuringAnOutage();
 
         failsAndSparesTheSuccessor(() -> shop.setQuota(new Quota(null, null, 1L)));
+    }
+
+    @Test
+    void andEventsThatDid() {
+        shop.send(LINK);
+        // The number is used without asking for a second, and a writer that hears it again is not idle.
+        Deadline.in(Duration.ofMillis(1_001)).await();
+        client.writer().hearDeletions();
+        remakeDuringAnOutage();
+
+        failsAndSparesTheSuccessor(() -> shop.send(LINK));
     }
 
     @Test

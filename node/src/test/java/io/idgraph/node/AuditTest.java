@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuditTest {
     private static final long DAY = 86_400_000;
@@ -162,6 +163,30 @@ class AuditTest {
             cluster.startStopped();
             for (int left = 600; cluster.node(machine.name()).health().isRecovering(); left--) {
                 assertThat(left).isPositive();
+                cluster.world.runFor(100);
+            }
+        }
+
+        assertThat(listAll("n0", 1_000)).isEqualTo(saved);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nobody waits for the repair that follows a node's retirement",
+            withExceptions = AssertionError.class)
+    void andADiskThatIsReplacedJustAfterADeadNodeHasLeft() {
+        start(1, 4, 1);
+        List<AuditEntry> saved = saveOnEveryNode(4);
+        cluster.world.runFor(100_000);
+        cluster.world.machine("n3").kill();
+        cluster.world.runFor(5_000);
+        cluster.world.await(cluster.administration("n0").decommission("n3"), TestCluster.CALL_MILLIS);
+
+        for (String node : List.of("n2", "n1")) {
+            cluster.world.machine(node).kill();
+            cluster.world.machine(node).drive().wipe();
+            cluster.start(node);
+            for (int left = 600; left > 0 && cluster.node(node).health().isRecovering(); left--) {
                 cluster.world.runFor(100);
             }
         }

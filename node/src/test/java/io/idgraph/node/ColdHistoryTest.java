@@ -3,6 +3,7 @@ package io.idgraph.node;
 import static io.idgraph.node.TestCluster.link;
 import static io.idgraph.node.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.shard.ShardSettings;
@@ -163,6 +164,20 @@ class ColdHistoryTest {
         cluster.world.machine(leader).drive().corrupt(coldFiles(leader).getFirst(), 5_000);
 
         assertKeptWholeAfter(shop, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a reader finds it", withExceptions = AssertionError.class)
+    void damageIsMendedBeforeTheOtherCopiesGetTheirs() {
+        write(shop, 40);
+        for (Machine machine : cluster.nodeMachines()) {
+            coldFiles(machine.name()).stream()
+                    .findFirst()
+                    .ifPresent(file -> machine.drive().corrupt(file, 5_000));
+            cluster.world.runFor(Duration.ofMinutes(5).toMillis());
+        }
+
+        assertThatCode(() -> assertKeptWholeAfter(shop, 0)).doesNotThrowAnyException();
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
@@ -146,6 +147,21 @@ class MemorySharesTest {
         cluster.world.runFor(5_000);
 
         assertThat(busy - graphBytes(cluster)).isGreaterThan(100_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the name is taken before the home is asked for room",
+            withExceptions = AssertionError.class)
+    void aTenantThatIsRefusedLeavesNoName() {
+        var cluster = new TestCluster(NodeSettings.defaults());
+        cluster.nodeMachines().forEach(machine -> machine.drive().fill(64 << 20));
+        cluster.world.runFor(15_000);
+
+        Failure ofPut = cluster.failureOf("n0", service -> service.putTenant("new", PolicyChange.NONE));
+
+        assertThat(Arrays.asList(ofPut, cluster.failureOf("n0", service -> service.tenant("new"))))
+                .containsExactly(Failure.OVERLOADED, Failure.UNKNOWN_TENANT);
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas and usage, on simulated time. */
 class QuotaTest {
@@ -88,6 +90,30 @@ class QuotaTest {
             assertThat(Arrays.stream(flood, from, from + window).sum()).isLessThanOrEqualTo(RATE * 50 / 4);
         }
         assertThat(Arrays.stream(flood).sum()).isGreaterThanOrEqualTo(15 * RATE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the home hands out the share of a node that goes on alone",
+            withExceptions = AssertionError.class)
+    void aNodeThatIsCutOffDoesNotAddToTheLookups() {
+        TenantEntry shop = limited(1, new Quota(UNLIMITED, RATE, UNLIMITED));
+        String leader = cluster.lastingLeaderOfHome(shop);
+        String lonely = leader.equals("n0") ? "n1" : "n0";
+        var passed = new AtomicInteger();
+        for (int step = -WINDOW_STEPS; step < WINDOW_STEPS; step++) {
+            if (step == 0) {
+                cluster.world.network().isolate(List.of(lonely));
+                passed.set(0);
+            }
+            for (String node : step < 0 ? List.of(lonely) : List.of(lonely, leader)) {
+                Futures.onSuccess(
+                        metering(node).lookups(shop).take(20), denial -> passed.addAndGet(denial == null ? 20 : 0));
+            }
+            cluster.world.runFor(STEP_MILLIS);
+        }
+
+        assertThat(passed).hasValueLessThanOrEqualTo(RATE * 50 / 4);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.idgraph.node;
 
-import io.idgraph.graph.policy.WeakJoins;
-import io.idgraph.graph.policy.Edition;
 import static io.idgraph.node.RevertedGraph.BAD;
 import static io.idgraph.node.RevertedGraph.GOOD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.client.Event;
 import io.idgraph.client.LogRange;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.WeakJoins;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -315,7 +315,9 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(value = "retracting a cut pair splits nothing, so repair tries nothing", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "retracting a cut pair splits nothing, so repair tries nothing",
+            withExceptions = AssertionError.class)
     void aGuestsPairIsFreedThoughTheWrongLoginIsBlocked() {
         withoutIntroductions();
         long from = graph.link(BAD, BOB, PHONE);

@@ -47,6 +47,11 @@ record LoopHealth(NodeHealth own, List<NodeLoop> loops) implements NodeHealth {
     }
 
     @Override
+    public long roughMillis() {
+        return own.roughMillis();
+    }
+
+    @Override
     public OptionalLong sureMillis() {
         return own.sureMillis();
     }

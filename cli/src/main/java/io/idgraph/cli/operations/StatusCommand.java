@@ -42,14 +42,16 @@ public final class StatusCommand implements Callable<Integer> {
                     .filter(shard -> node.id().equals(shard.leader()))
                     .count();
             String levels = node.minLevel() + (node.maxLevel() > node.minLevel() ? "-" + node.maxLevel() : "");
-            terminal.say(ROW.formatted(node.id(), node.state(), node.cell(), replicas, leads, levels, node.url()));
+            terminal.say(ROW.formatted(
+                    node.id(),
+                    node.state(),
+                    node.cell(),
+                    replicas,
+                    isWatched(cluster) ? leads : "?",
+                    levels,
+                    node.url()));
         }
-        List<String> leaderless = shards.stream()
-                .filter(shard -> shard.leader() == null)
-                .map(ClusterInfo.Shard::id)
-                .toList();
-        terminal.say(shards.size() + " shards, "
-                + (leaderless.isEmpty() ? "each with a leader" : "with no leader for " + leaderless));
+        terminal.say(shards.size() + " shards, " + leadersOf(cluster));
         boolean canRise = cluster.nodes().stream()
                         .mapToInt(ClusterInfo.Node::maxLevel)
                         .min()
@@ -61,5 +63,21 @@ public final class StatusCommand implements Callable<Integer> {
                 .forEach(problem -> terminal.say(
                         "Problem on " + problem.node() + " (" + problem.kind() + "): " + problem.message()));
         return Exit.OK;
+    }
+
+    static String leadersOf(ClusterInfo cluster) {
+        if (!isWatched(cluster)) {
+            return "whose leaders are unknown while the control group has none. They may well be serving";
+        }
+        List<String> leaderless = cluster.shards().stream()
+                .filter(shard -> shard.leader() == null)
+                .map(ClusterInfo.Shard::id)
+                .toList();
+        return leaderless.isEmpty() ? "each with a leader" : "with no leader for " + leaderless;
+    }
+
+    /** Only the control group's leader hears the nodes' reports. */
+    private static boolean isWatched(ClusterInfo cluster) {
+        return cluster.nodes().stream().anyMatch(node -> !node.state().equals("unknown"));
     }
 }

@@ -16,6 +16,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StampedRecordsTest extends FeedFixture {
     private final MockProducer<byte[], byte[]> out =
@@ -24,6 +25,13 @@ class StampedRecordsTest extends FeedFixture {
     @Override
     StampedRecords output() {
         return new StampedRecords(out, "out", 1, Runnable::run);
+    }
+
+    /** What comes before a slash, or else the topic. */
+    @Override
+    public String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
+        String text = new String(event, UTF_8);
+        return text.contains("/") ? text.substring(0, text.indexOf('/')) : super.tenantOf(record, event);
     }
 
     @Override
@@ -108,6 +116,16 @@ class StampedRecordsTest extends FeedFixture {
                 .hasMessageContaining("topics that are read");
         assertThatThrownBy(() -> new KafkaSettings(List.of("in"), null, "g", "refused", "refused", Map.of()))
                 .hasMessageContaining("dead-letter topic");
+    }
+
+    @Test
+    @ExpectedToFail(value = "results are handed over tenant by tenant", withExceptions = AssertionError.class)
+    void aPartitionOfSeveralTenantsKeepsItsOrder() {
+        List<String> values = List.of("a/1", "b/2", "a/3");
+        values.forEach(value -> kafka.produce(well, 1, value));
+        steps(3);
+
+        assertThat(written()).isEqualTo(values);
     }
 
     private List<String> written() {

@@ -31,8 +31,8 @@ public interface Administration {
     /** The same for the tenants of one name, or 0. */
     long cachedLastDeletionOf(String name);
 
-    /** Whether the name's last deletion in this node's copy came shortly after that time. Any thread. */
-    boolean wasDeletedAfter(String name, long sentAt);
+    /** When the name's last deletion in this node's copy was sent, or 0 if that is not kept. Any thread. */
+    long cachedDeletionTimeOf(String name);
 
     /** The latest time of receipt that may be from clocks that have been set since, or 0. Any thread. */
     long timesInDoubtUntil();

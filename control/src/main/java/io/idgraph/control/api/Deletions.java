@@ -1,5 +1,6 @@
 package io.idgraph.control.api;
 
+import io.idgraph.rpc.CallOrder;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,11 @@ public interface Deletions {
     /** When that tenant's deletion was sent, or 0 if that is not kept. */
     long sentAt(int tenant);
 
-    /** Whether the last deletion of the name was sent later than this. */
-    boolean hasOvertaken(String name, long sentAt);
+    /** The same for the last deletion of the name. */
+    long lastSentAt(String name);
+
+    /** Whether that was sent later than this. */
+    default boolean hasOvertaken(String name, long sentAt) {
+        return CallOrder.isOvertaken(sentAt, lastSentAt(name));
+    }
 }

@@ -39,6 +39,9 @@ public interface NodeHealth {
      */
     long nowMillis();
 
+    /** The same, or this machine's time while no clocks agree. */
+    long roughMillis();
+
     /** The same, if most of the whole cluster's clocks have confirmed it, and not only those that this node hears. */
     OptionalLong sureMillis();
 }

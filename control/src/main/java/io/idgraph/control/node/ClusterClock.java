@@ -89,6 +89,12 @@ public final class ClusterClock {
         return agreed == null ? OptionalLong.empty() : OptionalLong.of(nowMillis());
     }
 
+    /** The agreed time, or else this machine's. Any thread. */
+    long roughMillis() {
+        ClockVote.Span span = agreed;
+        return span == null ? loop.wallMillis() : timeWithin(span);
+    }
+
     long fastestMillis() {
         return loop.millis()
                 + readings.values().stream()

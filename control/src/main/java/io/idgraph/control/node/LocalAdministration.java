@@ -145,8 +145,8 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
-    public boolean wasDeletedAfter(String name, long sentAt) {
-        return directory.deletions().hasOvertaken(name, sentAt);
+    public long cachedDeletionTimeOf(String name) {
+        return directory.deletions().lastSentAt(name);
     }
 
     @Override

@@ -9,7 +9,6 @@ import io.idgraph.control.catalog.SettingDates;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.ControlRequest;
 import io.idgraph.platform.Loop;
-import io.idgraph.rpc.CallOrder;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.Collection;
@@ -76,9 +75,9 @@ record LocalDeletions(Loop loop, CatalogCopy copy, ControlLink link) implements 
     }
 
     @Override
-    public boolean hasOvertaken(String name, long sentAt) {
+    public long lastSentAt(String name) {
         List<Integer> former = copy.catalog().deleted().numbersOf(name);
-        return !former.isEmpty() && CallOrder.isOvertaken(sentAt, sentAt(former.getLast()));
+        return former.isEmpty() ? 0 : sentAt(former.getLast());
     }
 
     private CompletableFuture<List<String>> commitAndSpread(long deadline, Change... changes) {

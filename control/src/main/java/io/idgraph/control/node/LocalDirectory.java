@@ -78,7 +78,7 @@ public final class LocalDirectory implements Directory {
 
     @Override
     public long roughMillis() {
-        return clock.agreedMillis().orElseGet(loop::wallMillis);
+        return clock.roughMillis();
     }
 
     @Override

@@ -119,6 +119,11 @@ public final class Readiness implements NodeHealth {
     }
 
     @Override
+    public long roughMillis() {
+        return clock.roughMillis();
+    }
+
+    @Override
     public OptionalLong sureMillis() {
         steps.noteDating();
         return clock.sureMillis();

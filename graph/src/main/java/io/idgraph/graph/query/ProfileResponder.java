@@ -95,16 +95,24 @@ final class ProfileResponder {
             Detail detail, Profile profile, int member, IntList allFound, ByteReader arguments, ByteWriter out) {
         switch (detail) {
             case VIEW -> writeView(profile, false, out.bool(true));
-            case VIEW_WITH_MEMBERS, VIEW_WITH_SOME_MEMBERS -> {
-                membersListed += profile.size();
+            case VIEW_WITH_MEMBERS -> {
                 IdentifierList members = profile.members();
-                bytesListed += (long) members.byteSize() * profile.size() / members.slots();
-                boolean fits = membersListed <= MEMBERS_LISTED_MAX && bytesListed <= BYTES_LISTED_MAX;
+                boolean fits = mayList(profile.size(), (long) members.byteSize() * profile.size() / members.slots());
                 out.bool(fits);
-                if (fits && detail == Detail.VIEW_WITH_MEMBERS) {
+                if (fits) {
                     writeView(profile, true, out);
-                } else if (fits) {
-                    ProfileView.write(new ProfileIds(slice.keys()), profile, MemberFilter.read(arguments), out);
+                }
+            }
+            case VIEW_WITH_SOME_MEMBERS -> {
+                // Each member is read, but only those that are listed take room.
+                var view = new ByteWriter();
+                if (mayList(profile.size(), 0)) {
+                    ProfileView.write(new ProfileIds(slice.keys()), profile, MemberFilter.read(arguments), view);
+                }
+                boolean fits = mayList(0, view.size());
+                out.bool(fits);
+                if (fits) {
+                    out.raw(view.toBytes());
                 }
             }
             case PATH -> {
@@ -136,6 +144,12 @@ final class ProfileResponder {
             case SUBJECT -> SubjectSearch.answer(new ProfileIds(slice.keys()), profile, member, out);
             case TALLY -> ProfileTally.write(profile, allFound, arguments, out);
         }
+    }
+
+    private boolean mayList(int members, long bytes) {
+        membersListed += members;
+        bytesListed += bytes;
+        return membersListed <= MEMBERS_LISTED_MAX && bytesListed <= BYTES_LISTED_MAX;
     }
 
     private void writeView(Profile profile, boolean withMembers, ByteWriter out) {

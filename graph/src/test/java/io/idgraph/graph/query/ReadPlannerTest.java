@@ -17,6 +17,7 @@ import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.MemberFilter;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.wire.ByteReader;
@@ -109,6 +110,22 @@ class ReadPlannerTest {
                 page -> again.addAll(ProfileExport.decode(page).getFirst().members()));
         assertThat(again).isEqualTo(members);
         assertThatThrownBy(cramped::next).hasMessageContaining("too slowly");
+    }
+
+    @Test
+    void aFewMembersOfAGiantAreListedThoughAllAreTooLong() {
+        String name = "~".repeat(450);
+        int size = ProfileResponder.BYTES_LISTED_MAX / name.length();
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(size));
+        buildChain(name, size);
+        List<Identifier> asked = List.of(Identifier.of("cookie:" + name + "-0"));
+
+        Resolution found = tenant.read(reads -> reads.resolve(asked, new MemberFilter(List.of("cookie"), 1)));
+
+        assertThat(found.profiles().getFirst().members()).hasSize(1);
+        assertThatThrownBy(() ->
+                        tenant.read(reads -> reads.resolve(asked, MemberFilter.of(true, List.of("cookie"), 0))))
+                .isInstanceOf(AnswerTooLargeException.class);
     }
 
     @Test

@@ -60,14 +60,9 @@ final class EventIntake {
         return admission;
     }
 
-    /** The time of receipt. */
-    long nowMillis() {
-        return health.nowMillis();
-    }
-
     ReceiptTime receiptTime() {
         OptionalLong sure = health.sureMillis();
-        return new ReceiptTime(sure.orElseGet(health::nowMillis), sure.isPresent());
+        return new ReceiptTime(sure.orElseGet(health::roughMillis), sure.isPresent());
     }
 
     /** "native" or "segment". */

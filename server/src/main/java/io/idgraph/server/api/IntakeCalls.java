@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import static java.util.Collections.nCopies;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -125,7 +126,7 @@ final class IntakeCalls {
                         allowed,
                         "segment",
                         parser -> parse.apply(parser, envelope),
-                        (_, saved) -> completedFuture(segmentAnswer(call, saved))));
+                        (tenant, saved) -> completedFuture(segmentAnswer(call, tenant, saved))));
     }
 
     private CompletableFuture<Call> allow(Call call, @Nullable String keyInBody) {
@@ -151,8 +152,9 @@ final class IntakeCalls {
             List<Remark> whole = List.of(new Remark(0, null, reason, List.of()));
             metrics.remarked(whole);
             if (call.knownTenant() != null) {
-                Refusal note =
-                        RefusalNotes.of(whole, "segment", intake.nowMillis()).getFirst();
+                Refusal note = RefusalNotes.of(
+                                whole, "segment", intake.receiptTime().millis())
+                        .getFirst();
                 Futures.detach(call.onLoop(
                         () -> service.tenant(call.tenant()).thenAccept(entry -> service.noteRefusal(entry, note))));
             }
@@ -163,10 +165,21 @@ final class IntakeCalls {
      * The SDKs look at the status alone, so 200 must mean that nothing was lost. They report a 400 without retrying it.
      * Segment's Java SDK sends the batch again unless it gets an object.
      */
-    private static Response segmentAnswer(Call call, EventResults.Part saved) {
+    private Response segmentAnswer(Call call, TenantEntry tenant, EventResults.Part saved) {
         Submission submission = saved.submission();
         Outcomes outcomes = saved.outcomes();
-        long refused = submission.remarks().stream().filter(Remark::isRefused).count();
+        long aliasesAlone = count(outcomes, Status.ALIASES_ALONE);
+        if (aliasesAlone > 0) {
+            var remark = new Remark(0, null, RefusalReason.ALIASES_ALONE, List.of());
+            intake.remarked(
+                    call,
+                    tenant,
+                    nCopies((int) aliasesAlone, remark),
+                    "segment",
+                    intake.receiptTime().millis());
+        }
+        long refused = aliasesAlone
+                + submission.remarks().stream().filter(Remark::isRefused).count();
         long held = count(outcomes, Status.HELD);
         long expired = count(outcomes, Status.EXPIRED);
         RefusalReason loss = firstError(submission);

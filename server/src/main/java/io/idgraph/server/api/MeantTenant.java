@@ -64,12 +64,11 @@ record MeantTenant(IdentityService service, Administration administration) {
     void requireNoLaterDeletion(Call call, String name) {
         long last = namesDeletion(call) ? administration.cachedLastDeletionOf(name) : 0;
         if (last > 0 && last > call.number(LAST_DELETION, 0, 0)) {
-            long sentAt = call.number("sent_at", 0, 0);
-            boolean cameLater = sentAt > 0 && administration.wasDeletedAfter(name, sentAt);
+            long deletedAt = administration.cachedDeletionTimeOf(name);
             throw deleted(name).with(json -> {
                 json.writeStringField("tenant", name);
                 json.writeNumberField("deletion", last);
-                json.writeBooleanField("after_sent_at", cameLater);
+                json.writeNumberField("deleted_at", deletedAt);
             });
         }
     }

@@ -14,7 +14,7 @@ import java.util.Set;
 /**
  * When a request's events came.
  *
- * @param isSure false if only the clocks that this node hears say so, which may all be wrong alike
+ * @param isSure false if only this node's clock says so, or only those that it hears, which may all be wrong alike
  */
 record ReceiptTime(long millis, boolean isSure) {
     /** The rules take an event that is further ahead of its receipt to be from a fast clock. */

@@ -79,6 +79,11 @@ public final class Rehearsal {
         }
 
         @Override
+        public long roughMillis() {
+            return nowMillis();
+        }
+
+        @Override
         public OptionalLong sureMillis() {
             return OptionalLong.of(nowMillis());
         }

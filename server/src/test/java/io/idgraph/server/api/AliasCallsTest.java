@@ -39,6 +39,21 @@ class AliasCallsTest {
     }
 
     @Test
+    void anSdksEventWithOnlyAnAliasIsCountedAndListedAsRefused() {
+        tenant = cluster.newTenant("{alias_types:['legacy']}");
+        String key =
+                admin.post(tenant + "/keys", "{scope:'write'}").ok().get("key").asText();
+
+        JsonNode answer = cluster.client(key)
+                .post("/v1/identify", "{context:{externalIds:[{id:'B17', type:'legacy', collection:'users'}]}}")
+                .ok();
+
+        assertThat(answer.get("saved").asInt()).isZero();
+        assertThat(answer.get("refused").asInt()).isOne();
+        TestCluster.await(() -> get("/refusals").findValuesAsText("reason").contains("aliases_alone"));
+    }
+
+    @Test
     void aLinksProfileIsNeverThatOfItsAlias() {
         tenant = cluster.newTenant("{alias_types:['legacy']}");
         link("'login:ann','legacy:b200'");

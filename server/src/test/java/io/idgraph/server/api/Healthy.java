@@ -47,6 +47,11 @@ final class Healthy implements NodeHealth {
     }
 
     @Override
+    public long roughMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
     public OptionalLong sureMillis() {
         return isClockInDoubt || isClockUnconfirmed ? OptionalLong.empty() : OptionalLong.of(nowMillis());
     }

@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
@@ -232,6 +233,24 @@ class RetriedCallsTest {
     }
 
     @Test
+    void soDoesItsCopyOfALongBatchWhichIsDatedAhead() {
+        script.add(node -> {
+            node.get().ok();
+            new CompletableFuture<>()
+                    .completeOnTimeout("", 500, TimeUnit.MILLISECONDS)
+                    .join();
+            remake(path);
+            return node.get();
+        });
+        List<Event> batch = IntStream.range(0, 2_000)
+                .mapToObj(n -> Event.link(1, "cookie:" + n + "~".repeat(200)))
+                .toList();
+
+        assertIsToldOfDeletion(() -> client.tenant(nameOf(path)).send(batch));
+        assertIsUntouched(path);
+    }
+
+    @Test
     void butARetryMakesOneWhoseNameWasFreedBefore() {
         delete(path);
         script.add(_ -> LOST);
@@ -245,6 +264,7 @@ class RetriedCallsTest {
         List<String> names = List.of(path, cluster.newTenant("{}"), cluster.newTenant("{}"));
         MultiTenantWriter writer = client.writer();
         var later = new CompletableFuture<CompletableFuture<Result>>();
+        long began = System.nanoTime();
         writer.add(nameOf(names.get(1)), LINK).join();
         var hasRemade = new CompletableFuture<Boolean>();
         for (int i = 0; i < 12; i++) {
@@ -253,6 +273,9 @@ class RetriedCallsTest {
                 if (hasRemade.complete(true)) {
                     remake(names.get(0));
                     remake(names.get(2));
+                    // The client's date is behind by as long as the node's time took to reach it.
+                    long now = System.nanoTime();
+                    TestCluster.await(() -> System.nanoTime() - now > now - began);
                     later.complete(writer.add(nameOf(names.get(2)), LINK));
                 }
                 return new TestClient.Reply(

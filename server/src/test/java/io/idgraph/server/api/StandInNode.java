@@ -29,6 +29,7 @@ import java.net.Socket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -81,6 +82,7 @@ final class StandInNode implements AutoCloseable {
 
     StandInNode(HttpLimits limits) throws IOException {
         returns.putAll(Map.of("isOn", false, "node", "n", "nowMillis", 0L, "timesInDoubtUntil", 0L));
+        returns.put("areErasuresArchived", completedFuture(Optional.empty()));
         returns.put("refreshTenants", completedFuture(null));
         listener = new HttpListener(List.of(loop), limits);
         door = Api.newDoor(2, limits);

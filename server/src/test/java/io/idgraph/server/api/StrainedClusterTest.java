@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Answers that a healthy cluster never gives, from a stand-in whose methods return what a test has set. */
 @Tag("long")
@@ -151,6 +152,43 @@ class StrainedClusterTest {
         client.post("/v1/cluster/vouch", "{nodes:['n']}").ok();
         client.send("DELETE", "/v1/tenants/t/keys/k", "{}").ok();
         client.post("/v1/nodes/n/decommission?sent_at=1", "").fails(503, "unavailable");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/v1/tenants/t/events", "/v1/events"})
+    void norDoesAnErasureWhoseTimeHasPassed(String path) {
+        node.health.isClockInDoubt = true;
+        var writes = new AtomicInteger();
+        node.answer("write", _ -> {
+            writes.incrementAndGet();
+            return ServiceException.failed(Failure.UNAVAILABLE, "why");
+        });
+
+        client.post(path, "{tenant:'t', ts:1, identifiers:['login:ada']}").fails(503, "unavailable");
+        assertThat(writes).hasValue(0);
+        client.post(path, "{tenant:'t', op:'erase', id:'e', ts:1, identifiers:['login:ada']}");
+        assertThat(writes).hasValue(1);
+    }
+
+    @Test
+    void norDoesTheRefusalOfAnSdksBody() {
+        node.health.isClockInDoubt = true;
+        node.knowKeysOfEachScope();
+
+        assertThat(node.client("write")
+                        .send("POST", "/v1/batch", BodyPublishers.ofString("no JSON"))
+                        .status())
+                .isEqualTo(400);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it asks the leader for the policy", withExceptions = AssertionError.class)
+    void aPickWithAtLeastNeedsNoLeader() {
+        returns.put("resolve", CompletableFuture.completedFuture(new Resolution(1, Collections.nCopies(2, null))));
+        returns.put("describe", ServiceException.failed(Failure.UNAVAILABLE, "no leader"));
+
+        client.post("/v1/tenants/t/resolve", "{at_least:1, identifiers:['card:7','kiosk:k'], pick:'strongest'}")
+                .ok();
     }
 
     @Test

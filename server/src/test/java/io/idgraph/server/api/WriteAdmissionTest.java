@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The door as a client meets it. The tests fill it themselves, so they wait for no clock but to be refused. */
 class WriteAdmissionTest {
@@ -183,6 +184,30 @@ class WriteAdmissionTest {
         assertThat(reply.ok().findValuesAsText("reason")).containsExactly("overloaded", "overloaded", "overloaded");
         assertThat(reply.ok().get("retry").asInt()).isEqualTo(3);
         assertThat(reply.headers().firstValue("retry-after")).contains("3");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the door looks for the word", withExceptions = AssertionError.class)
+    void aLinkThatOnlyMentionsARetractionWaitsItsTurn() {
+        List<Door.Ticket> full = fill();
+        TestClient.Reply reply = node.client("key")
+                .post(SHARED + "?timeout=1000", "{tenant:'t', id:'unlink', ts:1, identifiers:['login:a']}");
+        full.forEach(Door.Ticket::close);
+
+        assertThat(reply.status()).isEqualTo(429);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a body without a length counts as small", withExceptions = AssertionError.class)
+    void aChunkedBodyIsNotAskedForWithoutCredit() throws IOException {
+        List<Door.Ticket> full = fill();
+        String head = head(SHARED + "?timeout=1000", "Expect: 100-continue\r\n")
+                .replaceFirst("Content-Length: \\d+", "Transfer-Encoding: chunked");
+        try (RawClient client = node.connect().send(head)) {
+            assertThat(client.read().status()).isEqualTo(429);
+        } finally {
+            full.forEach(Door.Ticket::close);
+        }
     }
 
     private List<String> reasonsFor(String body) {

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 
 /** Against a local server that imitates single traits of S3. */
@@ -280,6 +281,20 @@ class S3StoreTest {
                 .forEach(stalled -> assertThatThrownBy(stalled::join).hasMessageContaining("in time"));
 
         assertThat(create(store, "quick", new byte[1]).join()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "uploads have no checksum", withExceptions = AssertionError.class)
+    void aBucketWithObjectLockGetsTheChecksumThatItDemands() throws IOException {
+        var headers = new CompletableFuture<String>();
+        serve(exchange -> {
+            headers.complete(exchange.getRequestHeaders().keySet().toString());
+            accept(exchange);
+        });
+
+        store(Map.of()).create("object", new byte[1], () -> {});
+
+        assertThat(headers.join()).containsPattern("(?i)content-md5|checksum");
     }
 
     /** On a plain socket, since the JDK's server always answers {@code 100 Continue}. */

@@ -12,6 +12,7 @@ import io.idgraph.client.Profile;
 import io.idgraph.client.Quota;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(SharedCluster.class)
 @Timeout(300)
@@ -105,6 +107,46 @@ class KafkaStampTest extends KafkaSourceFixture {
                         .map(ConsumerRecord::value)
                         .distinct())
                 .isEqualTo(values);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the output's partitions are counted once", withExceptions = AssertionError.class)
+    void aPartitionThatBothTopicsGainKeepsItsNumber(@TempDir Path folder) throws Exception {
+        Path config = Files.writeString(folder.resolve("config"), "metadata.max.age.ms=500");
+        SharedCluster.newTenant("grown", Map.of());
+        broker.produce("grown", List.of(link("first")));
+        broker.create("grown-out");
+        start(
+                "grown",
+                List.of(),
+                SharedCluster.command(
+                        "--tenant=grown", "--topic=grown", "--output-topic=grown-out", "--config=" + config));
+        await(() -> broker.committed("grown") == 1);
+
+        broker.setPartitions("grown-out", 2);
+        broker.setPartitions("grown", 2);
+        broker.send(List.of(new ProducerRecord<>("grown", 1, "key", link("second"))));
+        await(() -> broker.consume("grown-out", 0).size()
+                        + broker.consume("grown-out", 1).size()
+                == 2);
+
+        assertThat(broker.consume("grown-out", 1)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the copy has more headers, and is not compressed", withExceptions = AssertionError.class)
+    void whatTheInputTookFitsAnOutputWithTheSameLimit() throws Exception {
+        SharedCluster.newTenant("brim", Map.of());
+        broker.create("brim", "brim-out");
+        broker.configure("brim", "max.message.bytes", "4180");
+        broker.configure("brim-out", "max.message.bytes", "4180");
+        broker.send(List.of(new ProducerRecord<>(
+                "brim", link("u").replace("{", "{\"pad\":\"" + "x".repeat(4_000) + "\","))));
+
+        startStamping("brim");
+        await(() -> broker.committed("brim") == 1 || log("brim").contains("does not take the records"));
+
+        assertThat(broker.committed("brim")).isOne();
     }
 
     @Test
