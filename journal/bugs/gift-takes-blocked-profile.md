@@ -7,4 +7,5 @@
 - **Cost:** the visitor whose email or phone a placeholder had must confirm it. [The seventh edition](../seventh-edition.md) has the figures. The scenario that gave a blocked login's phone away now demands the opposite, and `BlockedTownTest` allows 28 splits at a large placeholder in place of 26, which the sixth edition is still held to.
 - **Tests:** `FirstClaimPropertiesTest`, `first-claims.txt` and `SeventhEditionUpgradeTest`.
 - **It caused a bug,** which a model testing it found. After `L1 E1 P1`, a block of P1 and an unlink of L1 and E1, the cut pair of E1 and P1 still kept the email for L1. Now a partner that the login has named answers for itself.
+- **And another:** an `unlink` of the blocked login and its phone split nothing, so repair did not try the next claim, also after a revert. It does now.
 - **Left:** a cut pair of a card and an email keeps the email from others though its login has been erased, since an erasure reads only the login's own pairs. An `unlink` or a confirmation ends that.

@@ -74,9 +74,13 @@ public record FirstClaim(long holder, long best, boolean awaitsAPhone) {
                 : NOBODY;
     }
 
+    /** Whether it has an email or a phone, and no login. */
+    public static boolean isFree(Tally profile) {
+        return profile.count(Kind.LOGIN) == 0 && profile.count(Kind.EMAIL) + profile.count(Kind.PHONE) > 0;
+    }
+
     private static boolean mayBeClaimed(Profile profile) {
-        return profile.count(Kind.LOGIN) == 0
-                && (profile.count(Kind.EMAIL) + profile.count(Kind.PHONE) > 0 || profile.size() == profile.aliases());
+        return isFree(profile) || profile.size() == profile.aliases();
     }
 
     /** A blocked till keeps a claim through each customer's card, which must not reach the email that a card gains later. */

@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.draft.Decision;
 import io.idgraph.graph.draft.End;
+import io.idgraph.graph.draft.ProfileDraft;
 import io.idgraph.graph.draft.ProfileStore;
 import io.idgraph.graph.draft.Splitter;
 import io.idgraph.graph.draft.Steps;
@@ -26,10 +27,13 @@ import io.idgraph.graph.state.Claim;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The events that take links away: unlink, hold, block and part. All of an event's edges are removed first, and then each
@@ -48,6 +52,9 @@ final class Cutter {
     private final SplitRetries retries;
     private final HubDetector watch;
     private final End neighbour = new End();
+
+    /** The profiles on which the current unlink has ended a claim, so that the next in line may link. */
+    private final Set<ProfileDraft> freed = new LinkedHashSet<>();
 
     Cutter(Decision decision, Claims claims) {
         this.claims = claims;
@@ -118,6 +125,8 @@ final class Cutter {
                 detachIfAlias(b, a, event.ts());
             });
         }
+        freed.forEach(retries::queueUnsplit);
+        freed.clear();
         retries.splitAndQueue();
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
@@ -211,6 +220,9 @@ final class Cutter {
         boolean keepsDoubt = isFifth() && claim == null && past.isDoubted();
         PairRecord retraction =
                 PairRecord.retracted(state, mark, !id.saysNew() && (keepsDoubt || id.says(Was.DOUBTED)));
+        if (claim != null && claim.claimant() != FirstClaim.NOBODY && !a.isAlias() && !b.isAlias()) {
+            Stream.of(a, b).filter(end -> FirstClaim.isFree(end.profile())).forEach(end -> freed.add(end.draft()));
+        }
         if (claim != null && reverts) {
             claims.drop(a, b, claim);
         }

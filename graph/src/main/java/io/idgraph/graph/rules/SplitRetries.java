@@ -51,6 +51,14 @@ final class SplitRetries {
         });
     }
 
+    /** Makes the held pairs of a profile due, which the event has changed and is yet to save. */
+    void queueUnsplit(ProfileDraft draft) {
+        if (mayHaveRetries(draft.profile)) {
+            draft.profile.setSplitAt(home.position());
+            queue(draft.profile, home.position());
+        }
+    }
+
     /** Must come before a part or a removal takes anything from the profile. */
     void noteWaiting(ProfileDraft draft) {
         Profile profile = draft.profile;

@@ -516,6 +516,11 @@ public final class Model {
 
     private Outcome unlink(List<Pair> pairs, Event event) {
         List<Claim> links = new ArrayList<>();
+        pairs.stream()
+                .map(claims::find)
+                .filter(claim -> claim != null && claim.claimant != null && !claim.hasAlias())
+                .flatMap(claim -> claim.ends().stream())
+                .forEach(end -> repair.noteSplit(Rivals.claimable(end.profile).toList(), position));
         pairs.forEach(pair -> claims.retract(pair, event).forEach(links::add));
         List<Member> named = stored(event).toList();
         named.stream()

@@ -75,7 +75,7 @@ final class Rivals {
                 .collect(Collectors.toSet());
     }
 
-    private static Stream<Member> claimable(Profile profile) {
+    static Stream<Member> claimable(Profile profile) {
         return profile.oldestLogin == null && profile.count("email") + profile.count("phone") > 0
                 ? profile.all.stream()
                 : Stream.empty();
