@@ -22,7 +22,8 @@ A fingerprint has no type and no text, and the link must act as the plain one wo
 | Which identifier is the anchor, or gets the stamp | A fingerprint ranks last. If the strongest is covered and others count, such a link stays plain |
 
 `ErasureShortcutsTest` gives random histories to two tenants, one plain and one concealed, and compares outcomes and profiles. It passed on 3,000 seeds.
-It found one wrong guess: the ranking inside `Limits` does not know alias types.
+It found one wrong guess: the ranking inside `Limits` does not know alias types. A model testing stamps found another: the check for a handover
+skipped a fingerprint as if it were an alias, and gave a resent link the next holder. An erased alias now counts there too, which can cost a resent link its stamp.
 
 ## Options that lost
 

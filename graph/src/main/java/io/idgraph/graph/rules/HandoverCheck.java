@@ -15,6 +15,7 @@ import io.idgraph.graph.state.ErasureTombstone;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.state.RecentLinks;
+import io.idgraph.graph.table.Fingerprint;
 
 /**
  * Tells whether the identifier at this place of a link, which is this member of a profile, has passed to another person
@@ -105,7 +106,8 @@ record HandoverCheck(Home home, Slice slice, Work work, EventCursor link, int pl
     private boolean isPartedSinceLink(int other) {
         byte[] array = link.array();
         int offset = link.identifierOffset(other);
-        if (home.limits().ranking().standingOf(array, offset) == Standing.ALIAS) {
+        // A fingerprint ranks as an alias does, but may stand for anything.
+        if (!Fingerprint.isAt(array, offset) && home.limits().ranking().standingOf(array, offset) == Standing.ALIAS) {
             return false;
         }
         ErasureTombstone floor = home.mayRemove() ? home.erasures().floorOf(array, offset) : null;

@@ -79,6 +79,25 @@ class ErasureShortcutsTest {
     }
 
     @Test
+    void aConcealedPartnerStillShowsThatAnIdentifierHasPassedOn() {
+        var tenant = new LocalTenant();
+        String email = "email:ada@example.com";
+        String phone = "phone:+14155552671";
+        tenant.apply(
+                link(1, email, phone),
+                new Event(Op.ERASE, "e", 2, List.of(identifier(phone)), Flags.ONLY_NAMED),
+                link(3, "login:bob", email));
+        EventBatch resent = EventBatch.of(List.of(LocalTenant.flagged(Flags.ASKS_FOR_STAMP, 1, email, phone)));
+
+        Outcomes outcomes =
+                tenant.apply(ResentValues.conceal(tenant.home, resent)).outcomes();
+
+        assertThat(outcomes.stamps(0))
+                .singleElement()
+                .satisfies(stamp -> assertThat(stamp.profileId()).isNull());
+    }
+
+    @Test
     void aHubGoesAtOnceAndItsHeldPairsLater() {
         var tenant = new LocalTenant();
         IntStream.range(0, 1200).forEach(i -> tenant.apply(link(1, "login:u" + i, KIOSK)));

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;
@@ -69,6 +70,9 @@ final class S3Store implements BlockingStore {
     private final String prefix;
     private final S3Clients maker;
     private final Map<Options, S3Client> clients = new HashMap<>();
+    /** The plain drafts that were opened here, and whose requests have not been sent. */
+    private final Set<Draft> unsent = ConcurrentHashMap.newKeySet();
+
     private volatile boolean lacksMultipart;
 
     /** The prefix is empty or ends in a slash. */
@@ -168,6 +172,9 @@ final class S3Store implements BlockingStore {
     @Override
     public Draft open(String name) throws StoreException {
         Draft draft = new Draft(name, beginUpload(name));
+        if (PLAIN_ID.matcher(draft.id()).matches()) {
+            unsent.add(draft);
+        }
         try {
             create(markerOf(draft), (name + " " + draft.id()).getBytes(StandardCharsets.UTF_8), () -> {});
             return draft;
@@ -201,6 +208,9 @@ final class S3Store implements BlockingStore {
     @Override
     public boolean publish(Draft draft, byte[] bytes, Runnable onProgress) throws StoreException {
         boolean isPlain = PLAIN_ID.matcher(draft.id()).matches();
+        if (isPlain && !unsent.remove(draft)) {
+            throw draft.aborted();
+        }
         // The SDK repeats a request that got no answer, and the first may still be on its way.
         var attempts = new AtomicInteger();
         boolean isNew = isPlain ? put(draft.name(), bytes, onProgress, attempts) : complete(draft, bytes, onProgress);
@@ -243,9 +253,10 @@ final class S3Store implements BlockingStore {
         Matcher plain = PLAIN_ID.matcher(draft.id());
         if (!plain.matches()) {
             abortUpload(draft);
-        } else if (Instant.ofEpochMilli(Long.parseLong(plain.group(1)))
-                .plus(PLAIN_LIFE)
-                .isAfter(Instant.now())) {
+        } else if (!unsent.remove(draft)
+                && Instant.ofEpochMilli(Long.parseLong(plain.group(1)))
+                        .plus(PLAIN_LIFE)
+                        .isAfter(Instant.now())) {
             throw new StoreException(
                     Kind.UNREACHABLE,
                     "the service has no multipart uploads, so its request must expire, which takes an hour");

@@ -195,7 +195,22 @@ class S3StoreTest {
     }
 
     @Test
-    void soDoesOneThatCannotCompleteThemOnACondition() throws IOException {
+    void butOneThatWasNeverSentEndsAtOnce() {
+        List<String> calls = serveUploads(Map.of("begin", 501));
+        S3Store store = store(Map.of());
+
+        assertThatThrownBy(() -> {
+                    ObjectStore.Draft draft = store.open("object/1");
+                    store.abort(draft);
+                    store.publish(draft, new byte[1], () -> {});
+                })
+                .hasMessageContaining("was aborted");
+
+        assertThat(calls).containsExactly("begin", "PUT", "DELETE");
+    }
+
+    @Test
+    void aServiceThatCannotCompleteThemOnAConditionStillTakesObjects() throws IOException {
         List<String> calls = serveUploads(Map.of("complete", 501));
         S3Store store = store(Map.of());
 
