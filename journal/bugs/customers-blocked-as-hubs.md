@@ -1,9 +1,13 @@
-# Customers were blocked as hubs, against the manual
+# Customers were blocked as hubs, against the manual (partly open)
 
 - **Found by** a model testing the core.
-- **It showed** for two confirmed emails, for invitations by phone, for 1,001 aliases, for nine cookies a day or one without a login, and for one phone that expired and returned 20 times.
-- **Cause:** `HubDetector` wanted exactly one confirmed partner of the crowd's type. `PartnerRate` counted aliases, set all partners against nine tenths of their span, and knew only logins and emails. An expiry left its count behind.
-- **Fix:** up to five confirmed emails spare her, also from a crowd of phones unless she has over five cards. Aliases raise no suspicion. The span needed is 85%, for anybody with more than browsers. An expired phone is taken off counts above two.
-- **Cost:** a till with up to five confirmed customers is spared, and so is a placeholder phone or card that gains only a few cookies a day. The clerk's scenario now needs six confirmed emails, and the checker demands no block by size of a profile with more than browsers.
-- **Tests:** `hubs.txt` and `HubRateTest`.
-- **The first fix** spared a till that had confirmed its email and took phones and cards, which a model testing it found.
+- **It showed** for 1,001 aliases, for nine cookies a day, and for one phone that expired and returned 20 times. It still does for two confirmed
+  emails, for invitations by phone, and for a cookie a day without a login or email.
+- **Cause:** `PartnerRate` counted aliases, and set all partners against nine tenths of their span. An expiry left its count behind.
+  `HubDetector` wants exactly one confirmed partner of the crowd's type, and the rate is asked only for logins and emails.
+- **Fix:** aliases raise no suspicion, the span needed is 85%, and an expired phone is taken off counts above two.
+- **Cost:** a placeholder login with ten visitors a day is spared. The checker demands no block by size of an identifier that has aliases.
+- **Tests:** `hubs.txt` and `HubRateTest`, which has the three open cases as expected to fail.
+- **Two attempts at those failed.** The first let up to five confirmed emails spare a login, also from a crowd of phones. A model testing it
+  showed a till that had confirmed its own address, and kept 40 customers' cards in one profile. The second asked for at most five cards, and
+  another model did the same with cookies. Each turned a split into a wrong merge, so both were undone, and so was the sparing of slow phones and cards.

@@ -10,7 +10,6 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Strength;
 import io.idgraph.graph.profile.History;
-import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.LinkFlags;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Partners;
@@ -21,15 +20,11 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairTask;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Counts each identifier's partners, and tells automatic repair of hubs and of contested introductions. */
 final class HubDetector {
     /** This many logins, emails or phones make a hub. */
     private static final int PEOPLE_PER_HUB = 20;
-
-    /** As many emails, or phones, as the default policy allows. */
-    private static final int CONTACTS_PER_PERSON_MAX = 5;
 
     private final Home home;
     private final ProfileStore profiles;
@@ -225,41 +220,20 @@ final class HubDetector {
         return History.everPaired(end.history(), crowd) >= PEOPLE_PER_HUB && !isSpared(end, crowd);
     }
 
-    /** A person confirms her own few and no other. A till's customers confirm none, or many. */
+    /** A person confirms her own and no other. A till's customers confirm none, or many. */
     private boolean isSpared(End end, Kind crowd) {
-        if (crowd == Kind.LOGIN) {
-            return !home.limits().isWeak(end.array, end.offset) && confirmedPartners(end, crowd) == Confirmed.ONLY_HERS;
+        if (crowd == Kind.LOGIN && home.limits().isWeak(end.array, end.offset)) {
+            return false;
+        }
+        if (isSeventh()
+                && !end.kind.isPerson()
+                && crowd != Kind.LOGIN
+                && end.profile().count(Kind.LOGIN) == 0) {
+            return false; // It is no customer's, but a kiosk at which one guest has confirmed hers.
         }
         Confirmed ofCrowd = confirmedPartners(end, crowd);
-        if (ofCrowd == Confirmed.NONE && isFifth() && end.kind == crowd) { // It may itself be hers.
-            return confirmedPartners(end, Kind.LOGIN) == Confirmed.ONLY_HERS;
-        }
-        if (!isSeventh()) {
-            return ofCrowd == Confirmed.ONLY_HERS;
-        }
-        boolean isHers =
-                ofCrowd == Confirmed.NONE ? crowd == Kind.PHONE && invitesByPhone(end) : ofCrowd == Confirmed.ONLY_HERS;
-        return isHers && (end.kind.isPerson() || isAnInviters(end, crowd));
-    }
-
-    /** A till that takes its customers' phones takes their cards too. */
-    private boolean invitesByPhone(End end) {
-        Profile profile = end.profile();
-        int cards = profile.count(Kind.OTHER) - profile.countVendors(Kind.DEVICE) - profile.countVendors(Kind.COOKIE);
-        return cards <= CONTACTS_PER_PERSON_MAX
-                && confirmedPartners(end, end.kind == Kind.EMAIL ? Kind.LOGIN : Kind.EMAIL) == Confirmed.ONLY_HERS;
-    }
-
-    /** Her invitations also name her login, email or phone. A kiosk's guests name nothing of the customer who came first. */
-    private static boolean isAnInviters(End end, Kind crowd) {
-        Profile profile = end.profile();
-        int most = Stream.of(Seniors.Role.LOGIN, Seniors.Role.EMAIL, Seniors.Role.PHONE)
-                .mapToInt(profile.seniors()::oldest)
-                .filter(member -> member != IdentifierList.ABSENT && member != end.member)
-                .map(member -> History.everPaired(profile.history(member), crowd))
-                .max()
-                .orElse(0);
-        return profile.count(Kind.LOGIN) > 0 && History.everPaired(end.history(), crowd) - most < PEOPLE_PER_HUB / 2;
+        boolean mayItselfBeHers = isFifth() && end.kind == crowd && ofCrowd == Confirmed.NONE;
+        return (mayItselfBeHers ? confirmedPartners(end, Kind.LOGIN) : ofCrowd) == Confirmed.ONLY_HERS;
     }
 
     private Confirmed confirmedPartners(End end, Kind crowd) {
@@ -268,19 +242,18 @@ final class HubDetector {
         }
         Profile profile = end.profile();
         Neighbours neighbours = profile.edges().neighbours();
-        int most = isSeventh() && crowd != Kind.LOGIN ? CONTACTS_PER_PERSON_MAX : 1;
         int confirmed = 0;
         boolean doubted = false;
         int i = 0;
         for (int left = profile.count(crowd) - (end.kind == crowd ? 1 : 0);
-                left > 0 && confirmed <= most && i < neighbours.degree(end.member);
+                left > 0 && confirmed < 2 && i < neighbours.degree(end.member);
                 i++) {
             if (profile.members().countsAs(neighbours.neighbour(end.member, i)) == crowd) {
                 left--;
                 int flags = profile.edges().flags(neighbours.edge(end.member, i));
                 if ((flags & LinkFlags.CONFIRMED) != 0) {
                     confirmed++;
-                    doubted |= (flags & LinkFlags.DOUBTED) != 0;
+                    doubted = (flags & LinkFlags.DOUBTED) != 0;
                 }
             }
         }
@@ -288,7 +261,7 @@ final class HubDetector {
         if (confirmed == 0) {
             return Confirmed.NONE;
         }
-        return confirmed <= most && !doubted ? Confirmed.ONLY_HERS : Confirmed.OTHERS;
+        return confirmed == 1 && !doubted ? Confirmed.ONLY_HERS : Confirmed.OTHERS;
     }
 
     private enum Confirmed {

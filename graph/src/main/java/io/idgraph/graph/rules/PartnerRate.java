@@ -8,7 +8,6 @@ import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.History;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
-import io.idgraph.graph.profile.Seniors;
 import io.idgraph.graph.state.Home;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -74,10 +73,7 @@ final class PartnerRate {
 
     /** One person gathers cookies for years, and a block would shatter them. */
     private boolean mayBeOnePersons(End end, long partners) {
-        boolean isAPersons = isSeventh()
-                ? !Seniors.isABrowsers(home.limits().ownerRank(end.profile()))
-                : end.kind == Kind.EMAIL || end.profile().count(Kind.LOGIN) > 0;
-        if (!isAPersons) {
+        if (end.kind != Kind.EMAIL && end.profile().count(Kind.LOGIN) == 0) {
             return false;
         }
         long excess = partners - home.policy().maxProfileSize();

@@ -107,10 +107,6 @@ final class Member {
         return everPaired.getOrDefault(partnerKind, 0);
     }
 
-    int countedPartners(String partnerKind) {
-        return Math.min(COUNTLESS, everPairedWith(partnerKind));
-    }
-
     /** It still knows that it has met more than one phone. */
     void noteExpiryOf(Member partner) {
         if (partner.is("phone")) {

@@ -101,7 +101,8 @@ public final class Model {
     public boolean isPersonal(String identifier) {
         Member member = find(identifier);
         return member != null
-                && (!member.profile.owner.isBrowser()
+                && (member.is("email")
+                        || member.profile.oldestLogin != null
                         || member.claims.keySet().stream().anyMatch(partner -> partner.isAlias));
     }
 

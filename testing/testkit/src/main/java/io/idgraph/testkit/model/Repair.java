@@ -19,7 +19,6 @@ import java.util.stream.Stream;
  */
 final class Repair {
     private static final int HUB_PARTNERS = 20;
-    private static final int OWN_CONTACTS_MAX = 5;
 
     private final Blocks blocks;
     private final Set<Member> suspects = new HashSet<>();
@@ -110,42 +109,16 @@ final class Repair {
                 .anyMatch(crowd -> member.everPairedWith(crowd) >= HUB_PARTNERS && !isSpared(member, crowd, policy));
     }
 
-    /** A person confirms her own few and no other, while a till's customers confirm none or many. */
+    /** A person confirms her own and no other, while a till's customers confirm none or many. */
     private static boolean isSpared(Member member, String crowd, Policy policy) {
-        if (crowd.equals("login")) {
-            return member.level(policy) == Strength.STRONG && hasConfirmedHerOwn(member, crowd);
+        boolean mayBeAPersons = crowd.equals("login")
+                ? member.level(policy) == Strength.STRONG
+                : member.isLoginOrEmail() || member.profile.oldestLogin != null;
+        List<Claim> confirmed = confirmedWith(member, crowd);
+        if (confirmed.isEmpty() && member.is(crowd)) { // It may itself be her own.
+            confirmed = confirmedWith(member, "login");
         }
-        Profile profile = member.profile;
-        boolean hasConfirmedAny = !confirmedWith(member, crowd).isEmpty();
-        if (!hasConfirmedAny && member.is(crowd)) { // It may itself be her own.
-            return hasConfirmedHerOwn(member, "login");
-        }
-        long cards = profile.all.stream()
-                .filter(each -> !each.isBrowser() && Identifiers.rank(each.key) == Identifiers.OWN_TYPES)
-                .count();
-        boolean isHers = hasConfirmedAny
-                ? hasConfirmedHerOwn(member, crowd)
-                : crowd.equals("phone")
-                        && cards <= OWN_CONTACTS_MAX
-                        && hasConfirmedHerOwn(member, member.is("email") ? "login" : "email");
-        int invited = Stream.of(
-                        profile.oldestLogin,
-                        profile.oldestEmail,
-                        profile.oldestPhone().orElse(null))
-                .filter(each -> each != null && !each.equals(member))
-                .mapToInt(each -> each.countedPartners(crowd))
-                .max()
-                .orElse(0);
-        return isHers
-                && (member.isLoginOrEmail()
-                        || (profile.oldestLogin != null && member.countedPartners(crowd) - invited < HUB_PARTNERS / 2));
-    }
-
-    private static boolean hasConfirmedHerOwn(Member member, String kind) {
-        List<Claim> confirmed = confirmedWith(member, kind);
-        return !confirmed.isEmpty()
-                && confirmed.size() <= (kind.equals("login") ? 1 : OWN_CONTACTS_MAX)
-                && confirmed.stream().allMatch(claim -> claim.linked && !claim.doubted);
+        return mayBeAPersons && confirmed.size() == 1 && confirmed.getFirst().linked && !confirmed.getFirst().doubted;
     }
 
     private static List<Claim> confirmedWith(Member member, String crowd) {
