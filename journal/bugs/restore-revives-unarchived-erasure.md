@@ -10,6 +10,10 @@
 | `--keep-keys` or `--yes` alone restored from an archive that its cluster had left | Those consents are about keys and events. Found by reading | It needs `--accept-lost-erasures` |
 | `tenant recover --yes` without an archive, for a home that had gone back | No folder, so no flaw. Found by reading | The same |
 
+A model that tested the fix found three gaps. A second run after an interrupted one named no time, and now asks for all erasures. A copy of a
+tenant that had just gone back named none. And the manual told a cold restore's operator to start a minute before the loss, which
+misses an outage of the archive.
+
 **Cost.** A request of only erasures waits for seven calls to the archive, and at most 1.25 seconds. Before level 4 it
 does not wait, and says `false`.
 

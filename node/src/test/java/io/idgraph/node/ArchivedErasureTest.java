@@ -106,6 +106,15 @@ class ArchivedErasureTest {
     }
 
     @Test
+    void aSecondRunAsksForAllOfThem() {
+        RestoreFixture heir = source.elsewhere();
+        heir.restore(ALL);
+
+        assertThat(heir.run(ALL).results().getFirst().resendErasuresFromMillis())
+                .isZero();
+    }
+
+    @Test
     void withoutAnArchiveThereIsNoAnswer() {
         backups(source, service -> service.turnOff(TimeLimit.NONE));
 

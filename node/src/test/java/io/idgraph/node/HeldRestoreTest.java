@@ -48,11 +48,11 @@ class HeldRestoreTest extends ColdRestoreFixture {
         cluster.world.runFor(10_000);
         assertServesNothing();
 
-        assertThat(archive.run(RestoreFixture.one("shop", "copy", 0))
-                        .results()
-                        .getFirst()
-                        .error())
-                .isNull();
+        var copy = archive.run(RestoreFixture.one("shop", "copy", 0)).results().getFirst();
+        assertThat(copy.error()).isNull();
+        assertThat(copy.resendErasuresFromMillis())
+                .as("since its source has gone back")
+                .isNotNull();
         assertServesNothing();
 
         markAndStart(backUp());

@@ -259,7 +259,9 @@ final class RestoreJob {
                         "a tenant named " + name + " exists, and is never replaced; restore under another name");
             }
             parent.filter(one -> !one.isLone()).ifPresent(one -> restoredFrom.add(one.cluster()));
-            results.add(new RestoreProgress.Result(name, RestoreProgress.Status.RESTORED_BEFORE, 0, 0, false, null));
+            // Nothing records how far that run got, and its report may have been lost.
+            results.add(new RestoreProgress.Result(
+                    name, RestoreProgress.Status.RESTORED_BEFORE, 0, 0, false, null, List.of(), 0L));
             return CompletableFuture.completedFuture(null);
         }
         return new Origin.Search(archive, patience, registers, sources)

@@ -368,9 +368,11 @@ final class TenantRestore {
         hasLostErasures = true;
     }
 
-    /** Null if the source lives on here, and has given all its erasures. */
+    /** Null if the source lives on here, has not just gone back, and has given all its erasures. */
     private CompletableFuture<@Nullable Long> resendErasuresFrom() {
-        if (hasSourceItself && !hasLostErasures) {
+        if (hasSourceItself
+                && !hasLostErasures
+                && !context.directory().backups().awaitsArchive()) {
             return CompletableFuture.completedFuture(null);
         }
         long snapshotMillis = base.start().millis();

@@ -191,7 +191,8 @@ public final class TenantCommand {
                     throw refusal;
                 }
                 terminal.remark(
-                        "The recovery has ended, but its report was lost. If the old records were kept, tenant list shows them as lost-ID.");
+                        "The recovery has ended, but its report was lost. If the old records were kept, tenant list shows them as lost-ID."
+                                + " Send again the erasures since the disks' last copy, or all if there is none.");
                 return Request.get();
             }
             if (!discard) {

@@ -56,8 +56,7 @@ public final class MarkRestoredCommand implements Callable<Integer> {
                         ? "The node will catch up with its cluster. If the whole cluster goes back, give --token."
                         : "Mark the other nodes with the same token, and start them all. Name any that will not come with idgraph accept-loss --gone."
                                 + " If the copies name no archive, tenants then wait for idgraph backup set or idgraph backup off."
-                                + " Afterwards, send again the erasures of the last minute that the archive has, and all later ones."
-                                + " Without an archive, send all since the copies were made.");
+                                + " Afterwards, send again all erasures since the copies were made, or since the time that tenant recover prints.");
         if (token != null && !missing.isEmpty()) {
             terminal.remark(
                     "The copy lacks " + missing

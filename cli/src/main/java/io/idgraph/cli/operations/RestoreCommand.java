@@ -140,6 +140,7 @@ public final class RestoreCommand implements Callable<Integer> {
             }
         } else {
             terminal.say(result.tenant() + ": restored earlier, and left as it is");
+            terminal.remark(result.tenant() + ": unless that run told you from when, send again all its erasures.");
         }
     }
 }

@@ -68,12 +68,13 @@ record RestoreCalls(IdentityService service) {
             if (result.isFromLoneSnapshot()) {
                 json.writeBooleanField("lone_snapshot", true);
             }
-            if (result.resendErasuresFromMillis() != null) {
-                json.writeNumberField("resend_erasures_from", result.resendErasuresFromMillis());
-            }
+
             if (!result.losses().isEmpty()) {
                 json.writeStringField("accepted_loss", String.join(". Also, ", result.losses()));
             }
+        }
+        if (result.resendErasuresFromMillis() != null) {
+            json.writeNumberField("resend_erasures_from", result.resendErasuresFromMillis());
         }
         if (result.error() != null) {
             json.writeStringField("failure", result.error());

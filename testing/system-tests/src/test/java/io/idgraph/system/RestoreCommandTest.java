@@ -115,7 +115,9 @@ class RestoreCommandTest {
             Run first = Run.of("restore", url, "--all", dir).succeeded();
             assertThat(first.out()).contains("shop: restored through position " + position + ", with 1 key");
             assertThat(first.err()).contains("shop: send again all erasures since 2");
-            assertThat(Run.of("restore", url, "--all", dir).succeeded().out()).contains("restored earlier");
+            Run again = Run.of("restore", url, "--all", dir).succeeded();
+            assertThat(again.out()).contains("restored earlier");
+            assertThat(again.err()).contains("send again all its erasures");
 
             assertThat(profiles(fresh.client().tenant("shop"))).isEqualTo(profiles);
             assertThat(Run.of("tenant", "show", "shop", dir, "--key", kept.key())
