@@ -144,7 +144,11 @@ class PurgeTest extends PurgeFixture {
         TenantEntry shop = tenantWithAda(1);
         awaitPurge(shop, erase(shop, 0));
 
-        cluster.write("n2", shop, link(1, LOGIN, EMAIL, COOKIE), operator(Op.UNLINK, "u", 2, LOGIN, EMAIL, COOKIE));
+        cluster.write("n2", shop, link(1, LOGIN, EMAIL, COOKIE));
+        cluster.world.runFor(1_000);
+        assertThat(ada.onNodes()).as("a link is logged without her values").isEmpty();
+
+        cluster.write("n2", shop, operator(Op.UNLINK, "u", 2, LOGIN, EMAIL, COOKIE));
 
         assertThat(ada.onNodes()).isNotEmpty();
         within(Duration.ofMinutes(1), () -> ada.onNodes().isEmpty());
