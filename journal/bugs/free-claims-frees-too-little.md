@@ -5,5 +5,5 @@
 - **Cause:** the option only left out the revert's doubts, and relied on repair. Repair tries no pair of an alias, and cannot lift a doubt.
 - **Fix:** the revert retries those pairs itself, in the order in which they came. For a login's own pair with an email or a phone, the seventh edition works the doubt out again.
 - **A wrong first try** took the earliest held pair for the earliest claim. A model testing the fix got wrong merges in 4 of 2,000 random stories: Ann's own link to an alias had come while the wrong pair had it in her profile, so it was neither held nor in the effective log. The revert now reads the whole log, and frees no pair that an earlier link rivals.
-- **Still open:** a pair that brings an email through a card keeps its doubt, since the retry does not say whose link it was. So does her email if a gift is held beside it, and until a second run if her alias is. A guest's pair stays held if the wrong login was blocked, which 0.6.0 freed. These are splits. The last two have tests that are expected to fail.
+- **Still open:** a pair that brings an email through a card keeps its doubt, since the retry does not say whose link it was. So does her email if a gift is held beside it, and until a second run if her alias is. These are splits, and the last has a test that is expected to fail.
 - **Tests:** `RevertRetriesTest.itDoesIfTheClaimsAreFreed`, `butNoGiftBesideHerOwnEarlierEmail`, `aFreedAliasGoesToItsOwner` and the three after it.

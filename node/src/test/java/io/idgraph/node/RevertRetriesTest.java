@@ -315,9 +315,6 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "retracting a cut pair splits nothing, so repair tries nothing",
-            withExceptions = AssertionError.class)
     void aGuestsPairIsFreedThoughTheWrongLoginIsBlocked() {
         withoutIntroductions();
         long from = graph.link(BAD, BOB, PHONE);

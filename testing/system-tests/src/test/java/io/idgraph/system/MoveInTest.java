@@ -90,6 +90,24 @@ class MoveInTest {
         assertThat(tenant.info().identifiers()).isEqualTo(2);
     }
 
+    @Test
+    @ExpectedToFail(value = "each group is judged against the tenant as it was", withExceptions = AssertionError.class)
+    void twoGroupsWithOneNewDeviceDoNotGoAroundARetraction() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("around", Map.of());
+        tenant.send(List.of(Event.link(1, "login:ann", "cookie:bobs"), Event.unlink("1", "login:ann", "cookie:bobs")));
+
+        importing("""
+                profile_id,type,value,ts
+                B1,user_id,ann,1700000000000
+                B1,device,k77,1700000000000
+                B2,cookie,bobs,1700000000000
+                B2,device,k77,1700000000000
+                """, "-t", "around");
+
+        assertThat(tenant.resolve("cookie:bobs").orElseThrow().profileId())
+                .isNotEqualTo(tenant.resolve("login:ann").orElseThrow().profileId());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void aCutOverUndoesNoErasureRetractionOrHold(int partitions) throws IOException {
