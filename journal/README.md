@@ -201,6 +201,7 @@ its own time, so a later one may overrule it. The [manual](../README.md) describ
 - [varied-mix](varied-mix.md): a second mix, against overfitting.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes of 0.4.0 cost.
 - [cost-of-level-2](cost-of-level-2.md): the same for those since 0.5.0.
+- [cost-of-the-0.6.1-fixes](cost-of-the-0.6.1-fixes.md): the same for those since 0.6.0.
 - [archive-limits](archive-limits.md): what a restore cannot tell from an archive.
 - [duel](duel.md): the comparison with Valkey.
 - [duel-0.6.0](duel-0.6.0.md): the same after the first speed work for 0.6.0.
