@@ -83,6 +83,7 @@ final class StandInNode implements AutoCloseable {
     StandInNode(HttpLimits limits) throws IOException {
         returns.putAll(Map.of("isOn", false, "node", "n", "nowMillis", 0L, "timesInDoubtUntil", 0L));
         returns.put("areErasuresArchived", completedFuture(Optional.empty()));
+        returns.put("cachedDeletionTimeOf", 0L);
         returns.put("refreshTenants", completedFuture(null));
         listener = new HttpListener(List.of(loop), limits);
         door = Api.newDoor(2, limits);
