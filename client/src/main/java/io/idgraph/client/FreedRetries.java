@@ -37,6 +37,7 @@ record FreedRetries(Revert plan, Reversal.Graph graph) {
                                 .add(wrong)));
         Map<String, String> ids = Reversal.profileIdsOf(held.stream().map(Claim::pair), graph);
         Set<String> mayGainAContact = new HashSet<>();
+        Set<String> claimed = new HashSet<>();
         List<Claim> found = new ArrayList<>();
         for (Claim claim : held) {
             List<String> pair = claim.pair();
@@ -45,12 +46,16 @@ record FreedRetries(Revert plan, Reversal.Graph graph) {
                             .anyMatch(
                                     wrong -> wrong.since() < claim.position() && mayHaveHeld(wrong.pair(), pair, end)));
             boolean isOfLogin = contactOfLogin(pair).isPresent();
+            List<String> wanted =
+                    pair.stream().filter(end -> !end.startsWith("login:")).toList();
             if (isFreed
+                    && !(isOfLogin && FreedClaims.touches(wanted, claimed, ids))
                     && !claim.isBesideARepeat()
                     && ids.keySet().containsAll(pair)
                     && !(isOfLogin && FreedClaims.touches(pair, mayGainAContact, ids))) {
                 found.add(claim);
             }
+            wanted.stream().map(ids::get).filter(Objects::nonNull).forEach(claimed::add);
             // The rules count a login's own pairs, but not what a card would have brought her before them.
             if (!isOfLogin && pair.stream().anyMatch(FreedRetries::isOfOwnType)) {
                 pair.stream().map(ids::get).filter(Objects::nonNull).forEach(mayGainAContact::add);

@@ -287,6 +287,20 @@ class RevertRetriesTest extends RevertStory {
     }
 
     @Test
+    void norAnEmailThatAnotherLoginHadClaimed() {
+        withoutIntroductions();
+        long from = graph.link(BAD, ADA, EVE, PHONE);
+        graph.link(GOOD, HERS, "phone:+14158672002");
+        graph.link(GOOD, BOB, PHONE);
+        graph.link(GOOD, BOB, HERS);
+        graph.link(GOOD, ADA, HERS);
+
+        revertFreeingClaims(from);
+
+        assertThat(graph.together(ADA, HERS)).isFalse();
+    }
+
+    @Test
     void norAPhonePastOneThatCameWithHerEmail() {
         withoutIntroductions();
         long from = graph.link(BAD, ADA, PHONE);
