@@ -294,7 +294,8 @@ class KafkaSourceTest extends KafkaSourceFixture {
 
     @Test
     void aMisspeltTopicIsAnError() {
-        Run run = Run.onSharedCluster("kafka", "-t=any", "--topic=evnets", "--brokers=" + broker.address());
+        SharedCluster.newTenant("misspelt-topic", Map.of());
+        Run run = Run.onSharedCluster("kafka", "-t=misspelt-topic", "--topic=evnets", "--brokers=" + broker.address());
 
         assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
         assertThat(run.err()).contains("there is no topic evnets");
